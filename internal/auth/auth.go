@@ -4,6 +4,7 @@ package auth
 import (
 	slashpath "path"
 	"strings"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 )
@@ -38,6 +39,11 @@ type Key struct {
 	IsStrict bool
 	// IsPeer means that another worker calls, with the peer secret. ID is then that of the client for which it calls, or empty.
 	IsPeer bool
+	// Role is nil unless the key is the entry of a role, or one of its temporary keys. ID is then that of the role.
+	Role *Role
+	// ExpiresAt and subjectPattern are zero unless the key is temporary.
+	ExpiresAt      time.Time
+	subjectPattern string
 	// source is nil unless the key can be replaced. keyring is the version of source that has it.
 	source  *KeySet
 	keyring *Keyring

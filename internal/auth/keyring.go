@@ -7,7 +7,7 @@ import (
 
 // KeySource holds the access keys of a server.
 type KeySource interface {
-	// FindKey returns nil if no key has that ID.
+	// FindKey returns nil if no key has that ID. A temporary key is found also after its expiry.
 	FindKey(id string) *Key
 	CountKeys() int
 }
@@ -16,7 +16,12 @@ type KeySource interface {
 type Keyring map[string]*Key
 
 // FindKey implements KeySource.
-func (k Keyring) FindKey(id string) *Key { return k[id] }
+func (k Keyring) FindKey(id string) *Key {
+	if key := k[id]; key != nil {
+		return key
+	}
+	return k.findTemporaryKey(id)
+}
 
 // CountKeys implements KeySource.
 func (k Keyring) CountKeys() int { return len(k) }
@@ -33,7 +38,7 @@ func NewKeySet(keys Keyring) *KeySet {
 }
 
 // FindKey implements KeySource.
-func (s *KeySet) FindKey(id string) *Key { return (*s.current.Load())[id] }
+func (s *KeySet) FindKey(id string) *Key { return s.current.Load().FindKey(id) }
 
 // CountKeys implements KeySource.
 func (s *KeySet) CountKeys() int { return len(*s.current.Load()) }
@@ -57,7 +62,8 @@ func (s *KeySet) Replace(keys Keyring) (hasChanged bool) {
 }
 
 func (k *Key) isEqual(other *Key) bool {
-	return other != nil && k.Secret == other.Secret && k.IsStrict == other.IsStrict && slices.Equal(k.Grants, other.Grants)
+	return other != nil && k.Secret == other.Secret && k.IsStrict == other.IsStrict && slices.Equal(k.Grants, other.Grants) &&
+		k.Role.isEqual(other.Role)
 }
 
 // revokedKey has no grant. It is strict so that a call which was authorized just before a revocation is no less strict than its key.
@@ -69,7 +75,8 @@ func (k *Key) GetCurrent() *Key {
 	if k.source == nil || k.source.current.Load() == k.keyring {
 		return k
 	}
-	if current := k.source.FindKey(k.ID); current != nil && current.Secret == k.Secret {
+	current := k.source.FindKey(k.ID)
+	if current != nil && (current.Secret == k.Secret || (k.IsTemporary() && current.Role.acceptsTemporaryKey(k))) {
 		return current
 	}
 	return revokedKey

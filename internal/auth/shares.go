@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"strings"
 	"sync"
 	"sync/atomic"
 )
@@ -13,7 +12,7 @@ const maxHeldPerFree = 7
 // Shares keeps any access key from taking all units of one resource, such as connections. It is safe for concurrent use.
 type Shares struct {
 	keys KeySource
-	// byKeyID has the *Share of each key that has been valid and in use.
+	// byKeyID has the *Share of each key that has been valid and in use. The temporary keys of a role have one.
 	byKeyID sync.Map
 	// unknown counts every other ID, including the empty one.
 	unknown Share
@@ -27,15 +26,19 @@ func NewShares(keys KeySource) *Shares { return &Shares{keys: keys} }
 
 // findShare returns nil for the only key, which is not limited.
 func (s *Shares) findShare(keyID string) *Share {
+	var key *Key
+	if s.keys != nil {
+		key = s.keys.FindKey(keyID)
+	}
 	switch {
-	case s.keys == nil || s.keys.FindKey(keyID) == nil:
+	case key == nil:
 		return &s.unknown
 	case s.keys.CountKeys() == 1:
 		return nil
 	}
-	share, isKnown := s.byKeyID.Load(keyID)
+	share, isKnown := s.byKeyID.Load(key.ID)
 	if !isKnown {
-		share, _ = s.byKeyID.LoadOrStore(strings.Clone(keyID), new(Share))
+		share, _ = s.byKeyID.LoadOrStore(key.ID, new(Share))
 	}
 	return share.(*Share)
 }

@@ -26,6 +26,10 @@ type keyRecord struct {
 // LoadKeyring reads the access keys file. If path is empty, the only key is the result of LoadCredentials, with write
 // access to every bucket.
 func LoadKeyring(ctx context.Context, path string) (auth.Keyring, error) {
+	return loadKeyring(ctx, path, issuerCache{})
+}
+
+func loadKeyring(ctx context.Context, path string, issuers issuerCache) (auth.Keyring, error) {
 	if path == "" {
 		own, err := retrieveCredentials(ctx)
 		if err == nil && own.SessionToken != "" {
@@ -37,7 +41,8 @@ func LoadKeyring(ctx context.Context, path string) (auth.Keyring, error) {
 		return auth.Keyring{own.AccessKeyID: auth.NewUnrestrictedKey(own.AccessKeyID, own.SecretAccessKey)}, nil
 	}
 	var document struct {
-		Keys []keyRecord `toml:"key"`
+		Keys  []keyRecord  `toml:"key"`
+		Roles []roleRecord `toml:"role"`
 	}
 	var literal map[string]any
 	if err := decodeFile(path, &document, &literal); err != nil {
@@ -46,8 +51,8 @@ func LoadKeyring(ctx context.Context, path string) (auth.Keyring, error) {
 	if err := checkLetterCase(literal); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if len(document.Keys) == 0 {
-		return nil, fmt.Errorf("%s: the file has no [[key]] table", path)
+	if len(document.Keys)+len(document.Roles) == 0 {
+		return nil, fmt.Errorf("%s: the file has no [[key]] table, and no [[role]]", path)
 	}
 	keyring := auth.Keyring{}
 	for index, record := range document.Keys {
@@ -57,6 +62,16 @@ func LoadKeyring(ctx context.Context, path string) (auth.Keyring, error) {
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: key %d (id %q): %w", path, index+1, record.ID, err)
+		}
+		keyring[key.ID] = key
+	}
+	for index, record := range document.Roles {
+		key, err := parseRole(record, issuers)
+		if err == nil && keyring[key.ID] != nil {
+			err = errors.New("a key or an earlier role has the same id")
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: role %d (id %q): %w", path, index+1, record.ID, err)
 		}
 		keyring[key.ID] = key
 	}

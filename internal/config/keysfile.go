@@ -18,6 +18,7 @@ const keysCheckInterval = 500 * time.Millisecond
 type KeysFile struct {
 	*auth.KeySet
 	path     string
+	issuers  issuerCache
 	isBroken atomic.Bool
 	// seen is the result of the previous check, and applied that of the last one that was parsed.
 	seen, applied fileState
@@ -36,11 +37,12 @@ func readFileState(path string) fileState {
 
 // OpenKeysFile reads the keys at path, which is not empty.
 func OpenKeysFile(ctx context.Context, path string) (*KeysFile, error) {
-	keys, err := LoadKeyring(ctx, path)
+	issuers := issuerCache{}
+	keys, err := loadKeyring(ctx, path, issuers)
 	if err != nil {
 		return nil, err
 	}
-	return &KeysFile{KeySet: auth.NewKeySet(keys), path: path, applied: fileState{failure: "not checked"}}, nil
+	return &KeysFile{KeySet: auth.NewKeySet(keys), path: path, issuers: issuers, applied: fileState{failure: "not checked"}}, nil
 }
 
 // IsBroken reports whether the file's content is not in use, because it is invalid or unreadable.
@@ -62,7 +64,7 @@ func (f *KeysFile) reloadIfChanged(ctx context.Context, logger *slog.Logger) {
 	if f.seen = readFileState(f.path); f.seen != previous || f.seen == f.applied {
 		return
 	}
-	keys, err := LoadKeyring(ctx, f.path)
+	keys, err := loadKeyring(ctx, f.path, f.issuers)
 	if readFileState(f.path) != f.seen {
 		return
 	}

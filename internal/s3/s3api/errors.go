@@ -27,6 +27,7 @@ var (
 	ErrBadDigest            = newError(400, "BadDigest", "a checksum does not match the body")
 	ErrContentSHA256        = newError(400, "XAmzContentSHA256Mismatch", "x-amz-content-sha256 does not match the body")
 	ErrEntityTooLarge       = newError(400, "EntityTooLarge", "the body exceeds the size limit")
+	ErrExpiredToken         = newError(400, "ExpiredToken", "the temporary access key has expired")
 	ErrHeadTooLarge         = newError(400, "RequestHeaderSectionTooLarge", "the request head exceeds the size limit")
 	ErrIncompleteBody       = newError(400, "IncompleteBody", "the body does not have the declared length")
 	ErrInvalidDigest        = newError(400, "InvalidDigest", "Content-MD5 is not a base64-encoded 16-byte digest")

@@ -27,6 +27,9 @@ func (v *Verifier) verifyV2(request *Request, now time.Time) (Identity, error) {
 	if key == nil {
 		return Identity{}, ErrInvalidAccessKeyID
 	}
+	if key.HasExpired(now) {
+		return Identity{}, ErrExpiredToken
+	}
 	expires := request.Query.Get("Expires")
 	if expiresAt, err := strconv.ParseInt(expires, 10, 64); err != nil || expiresAt < now.Unix() {
 		return Identity{}, object.ErrAccessDenied.Withf("the presigned URL has expired: Expires is %q", expires)

@@ -206,6 +206,9 @@ func (v *Verifier) verifyV4(request *Request, fields *signatureV4, now time.Time
 		}
 		key = newSigningKey(owner, scope)
 	}
+	if key.owner.HasExpired(now) {
+		return Identity{}, ErrExpiredToken
+	}
 	v.signedNames = slices.AppendSeq(v.signedNames[:0], strings.SplitSeq(fields.signedHeaders, ";"))
 	if err := checkSignedHeaders(request.Headers, v.signedNames); err != nil {
 		return Identity{}, err

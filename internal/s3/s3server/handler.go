@@ -181,6 +181,9 @@ func (h *handler) runCall(c *call) (err error) {
 	if err := request.Parse(&c.exchange.Request, config.Domains); err != nil {
 		return err
 	}
+	if isSTSRequest(request) {
+		return h.serveSTS(c)
+	}
 	// The signature is not verified first, because a refusal has to cost less than a hit.
 	if config.Overload.ShouldRefuse(h.connection.GetRaw(), h.idleSince, c.exchange.ReceivedAt) {
 		if operation, _ := findOperation(request); operation == HeadObject || operation == GetObject {

@@ -41,6 +41,7 @@ const (
 	GetBucketVersioning
 	Sync
 	SyncPrefix
+	AssumeRoleWithWebIdentity
 	// OperationCount is the length of an array indexed by Operation.
 	OperationCount
 )
@@ -93,6 +94,8 @@ func init() {
 		GetBucketVersioning:     {"GetBucketVersioning", auth.Read, scopeBucket, (*call).getBucketVersioning},
 		Sync:                    {"Sync", auth.Read, scopePath, (*call).syncPath},
 		SyncPrefix:              {"SyncPrefix", auth.Read, scopePrefix, (*call).syncPrefix},
+
+		AssumeRoleWithWebIdentity: {name: "AssumeRoleWithWebIdentity"},
 	}
 }
 
