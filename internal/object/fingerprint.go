@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -24,38 +25,48 @@ func ParseETag(text string) ETag {
 	if len(text) >= 2 && text[0] == '"' && text[len(text)-1] == '"' {
 		text = text[1 : len(text)-1]
 	}
-	if etag, ok := parseDigestETag(text); ok {
+	var etag ETag
+	if rest, ok := etag.CutDigest(text); ok && rest == "" {
 		return etag
 	}
 	return ETag{Opaque: strings.Clone(text)}
 }
 
-var hexValues = func() (values [256]byte) {
-	for i := range values {
-		values[i] = byte(strings.IndexByte("0123456789abcdef", byte(i)))
-	}
-	return values
-}()
+// maxETagPartCount is the highest part count that ETag.Form holds.
+const maxETagPartCount = 1<<15 - 1
 
-func parseDigestETag(text string) (etag ETag, ok bool) {
-	if len(text) < 32 {
-		return etag, false
+// CutDigest sets e, which is the zero value, from the digest and the optional "-partCount" with which text starts, and returns
+// the rest of text. If ok is false, e is undefined.
+func (e *ETag) CutDigest(text string) (rest string, ok bool) {
+	if len(text) < 2*len(e.Digest) {
+		return "", false
 	}
-	var combined byte
-	for i := range etag.Digest {
-		high, low := hexValues[text[2*i]], hexValues[text[2*i+1]]
-		combined |= high | low
-		etag.Digest[i] = high<<4 | low
+	digits := unsafe.Slice(unsafe.StringData(text), 2*len(e.Digest))
+	var invalidBits uint64
+	for half := range 2 {
+		high, highInvalidBits := decodeHex(binary.BigEndian.Uint64(digits[16*half:]))
+		low, lowInvalidBits := decodeHex(binary.BigEndian.Uint64(digits[16*half+8:]))
+		binary.BigEndian.PutUint64(e.Digest[8*half:], high<<32|low)
+		invalidBits |= highInvalidBits | lowInvalidBits
 	}
-	etag.Form = 1
-	if suffix := text[32:]; suffix != "" {
-		partCount, err := strconv.ParseUint(suffix[1:], 10, 15)
-		if err != nil || suffix[0] != '-' || suffix[1] == '0' {
-			return etag, false
+	rest, partCount := text[len(digits):], 0
+	if len(rest) > 1 && rest[0] == '-' && rest[1]-'1' < 9 {
+		for rest = rest[1:]; rest != "" && rest[0]-'0' < 10 && partCount <= maxETagPartCount; rest = rest[1:] {
+			partCount = 10*partCount + int(rest[0]-'0')
 		}
-		etag.Form += uint16(partCount)
 	}
-	return etag, combined < 16
+	e.Form = uint16(1 + partCount)
+	return rest, invalidBits == 0 && partCount <= maxETagPartCount
+}
+
+// decodeHex is the inverse of encodeHex. invalidBits is 0 if all digits are lowercase hexadecimal.
+func decodeHex(digits uint64) (value, invalidBits uint64) {
+	const ones = 0x0101010101010101
+	value = (digits&(0x0f*ones) + 9*(digits>>6&ones)) & (0x0f * ones)
+	invalidBits = formatNibbles(value) ^ digits
+	value = (value | value>>4) & 0x00ff00ff00ff00ff
+	value = (value | value>>8) & 0x0000ffff0000ffff
+	return (value | value>>16) & 0xffffffff, invalidBits
 }
 
 // IsZero reports whether e is no ETag.
@@ -90,7 +101,12 @@ func encodeHex(value uint32) uint64 {
 	nibbles := uint64(value)
 	nibbles = (nibbles | nibbles<<16) & 0x0000ffff0000ffff
 	nibbles = (nibbles | nibbles<<8) & 0x00ff00ff00ff00ff
-	nibbles = (nibbles | nibbles<<4) & (0x0f * ones)
+	return formatNibbles((nibbles | nibbles<<4) & (0x0f * ones))
+}
+
+// formatNibbles replaces each byte, which is below 16, by its lowercase hexadecimal digit.
+func formatNibbles(nibbles uint64) uint64 {
+	const ones = 0x0101010101010101
 	isLetter := (nibbles + 6*ones) >> 4 & ones
 	return nibbles + '0'*ones + isLetter*('a'-'0'-10)
 }

@@ -1,12 +1,15 @@
 package store
 
 import (
+	"bytes"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 	"sync"
+	"unsafe"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/system/cpulimit"
@@ -19,19 +22,26 @@ func newOrderError(key, previous string) error {
 	return fmt.Errorf("%w: %q follows %q", errListOrder, key, previous)
 }
 
-// listParser turns a ListObjectsV2 response into an object.ListPage. Its buffers are reused between pages.
+// listParser turns a ListObjectsV2 response into an object.ListPage in one pass. Its buffers are reused between pages.
 type listParser struct {
 	xmlScanner
 	runFinder
-	// keys and prefixes hold the names as sent, since EncodingType can follow them.
-	keys, prefixes        []object.Entry
+	request               *object.ListRequest
+	prefix                string
 	isTruncated, keyCount string
 	nextToken             string
-	isURLEncoded          bool
-	decodedNames          []byte
-	times                 timeParser
-	// parsed has the encoded entries of keys and prefixes.
-	parsed object.Entries
+	// EncodingType can follow the names, so they are decoded as assumesURLEncoding says. hasEscapes means that this has mattered.
+	isURLEncoded, assumesURLEncoding, hasEscapes bool
+	// nameErr is the first invalid name. It does not end the scan, because the assumed encoding can be its cause.
+	nameErr     error
+	decodedName []byte
+	times       timeParser
+	markup      objectMarkup
+	// parsed has the parsedCount objects that no known run has. lastKey is that of the latest object.
+	parsed      object.Entries
+	parsedCount int
+	lastKey     string
+	prefixes    []string
 }
 
 var listParsers = sync.Pool{New: func() any { return new(listParser) }}
@@ -40,28 +50,23 @@ var listParsers = sync.Pool{New: func() any { return new(listParser) }}
 func parseListPage(document []byte, request object.ListRequest) (object.ListPage, error) {
 	p := listParsers.Get().(*listParser)
 	defer func() {
-		*p = listParser{
-			runFinder: runFinder{runs: p.runs[:0]}, keys: p.keys[:0], prefixes: p.prefixes[:0], decodedNames: p.decodedNames[:0],
-			parsed: p.parsed[:0],
-		}
+		p.reset()
 		listParsers.Put(p)
 	}()
-	p.rest, p.known = asString(document), request.Known
-	if p.known != nil {
-		p.candidates = p.known.Runs
+	hasKnownRuns := request.Known != nil && len(request.Known.Runs) > 0
+	p.readDocument(document, &request, !hasKnownRuns || request.Known.Runs[0].IsURLEncoded)
+	isMisread := p.isURLEncoded != p.assumesURLEncoding && (p.hasEscapes || p.knownCount > 0)
+	hasPrefixInRun := p.knownCount > 0 && len(p.prefixes) > 0
+	if p.err == nil && (isMisread || hasPrefixInRun) {
+		if hasKnownRuns {
+			request.Known = new(object.ListPage)
+		}
+		p.readDocument(document, &request, p.isURLEncoded)
 	}
-	p.readResult()
-	// Common prefixes can belong inside a known run.
-	if p.knownCount > 0 && (len(p.prefixes) > 0 || p.hasOtherEncoding(p.isURLEncoded)) {
-		request.Known = new(object.ListPage)
-		return parseListPage(document, request)
-	}
-	p.decodeNames(p.keys)
-	p.decodeNames(p.prefixes)
 	if p.err != nil {
 		return object.ListPage{}, fmt.Errorf("LIST response is malformed: %w", p.err)
 	}
-	page := object.ListPage{Count: len(p.keys) + len(p.prefixes) + p.knownCount}
+	page := object.ListPage{Count: p.parsedCount + len(p.prefixes) + p.knownCount}
 	switch {
 	case p.isTruncated == "true" && p.nextToken != "" && p.nextToken != request.Token:
 		page.NextToken = p.nextToken
@@ -73,19 +78,32 @@ func parseListPage(document []byte, request object.ListRequest) (object.ListPage
 		return object.ListPage{}, fmt.Errorf("LIST response has %d entries, with KeyCount %q and max-keys %d",
 			page.Count, p.keyCount, request.MaxKeys)
 	}
-	if err := p.mergeEntries(&page, request); err != nil {
-		return object.ListPage{}, err
+	if len(p.prefixes) > 0 {
+		p.mergePrefixes(&page)
+	} else {
+		page.Entries, page.Runs = p.joinRuns(p.parsed, p.isURLEncoded)
 	}
-	if len(p.runs) == 0 || len(p.prefixes) > 0 {
-		page.Entries = append(page.Entries, p.parsed...)
-		return page, nil
+	if p.nameErr != nil {
+		return object.ListPage{}, p.nameErr
 	}
-	page.Entries, page.Runs = p.joinRuns(p.parsed, p.isURLEncoded)
-	return page, checkRunOrder(&page, request.StartAfter)
+	return page, nil
+}
+
+func (p *listParser) reset() {
+	*p = listParser{runFinder: runFinder{runs: p.runs[:0]}, decodedName: p.decodedName, parsed: p.parsed[:0]}
+}
+
+func (p *listParser) readDocument(document []byte, request *object.ListRequest, assumesURLEncoding bool) {
+	p.reset()
+	p.rest, p.request, p.prefix, p.assumesURLEncoding = asString(document), request, request.Prefix.Key(), assumesURLEncoding
+	if p.known = request.Known; p.known != nil {
+		p.candidates = p.known.Runs
+	}
+	p.readResult()
 }
 
 // entriesPerYield entries take about 50 µs to parse.
-const entriesPerYield = 200
+const entriesPerYield = 512
 
 func (p *listParser) readResult() {
 	p.skipDeclaration()
@@ -122,7 +140,7 @@ func (p *listParser) readResult() {
 func (p *listParser) readCommonPrefixes(parent element) {
 	for child, ok := p.readChild(parent); ok; child, ok = p.readChild(parent) {
 		if child.name == "Prefix" {
-			p.prefixes = append(p.prefixes, object.Entry{Key: p.readRawText(child)})
+			p.prefixes = append(p.prefixes, strings.Clone(p.decodeName(p.readRawText(child))))
 		} else {
 			p.skipElement(child, 2)
 		}
@@ -135,13 +153,16 @@ func (p *listParser) readObjects(first element) {
 		p.failf("it holds an empty Contents element")
 	}
 	for hasNext := true; hasNext; hasNext = p.consume("<Contents>") {
-		text := p.rest
-		if size := p.skipKnownRun(text, len(p.keys)); size > 0 {
-			p.rest = text[size:]
+		text, start := p.rest, len(p.parsed)
+		if run := p.skipKnownRun(text, start, p.assumesURLEncoding); run != nil {
+			p.checkOrder(p.known.Entries[run.Start:].GetFirstKey(), p.lastKey)
+			p.rest, p.lastKey = text[run.TextSize:], p.known.Entries[run.LastStart:].GetFirstKey()
 		} else {
-			p.readObject(first)
-			p.addParsedObject(text, p.rest, len(p.keys)-1)
-			if len(p.keys)%entriesPerYield == 0 {
+			if !p.readSimilarObject() {
+				p.readObject(first)
+			}
+			p.addParsedObject(text, p.rest, start, len(p.parsed))
+			if p.parsedCount%entriesPerYield == 0 {
 				cpulimit.Yield()
 			}
 		}
@@ -150,161 +171,122 @@ func (p *listParser) readObjects(first element) {
 	p.closeRun()
 }
 
-func (p *listParser) readObject(parent element) {
-	var class object.StorageClass
-	// Most stores send exactly these fields in this order, which is faster to match than to tokenize.
-	key, lastModified, etag := p.readLeadingFields()
-	size := p.readField("<Size>", "</Size>")
-	if size == "" {
-		// Amazon S3 gives every new object a checksum.
-		p.readField("<ChecksumAlgorithm>", "</ChecksumAlgorithm>")
-		p.readField("<ChecksumType>", "</ChecksumType>")
-		size = p.readField("<Size>", "</Size>")
+// addObject appends entry, whose Key is as sent, to p.parsed.
+func (p *listParser) addObject(entry *object.Entry) {
+	key, start := p.decodeName(entry.Key), len(p.parsed)
+	isValid := p.checkName(key, false)
+	if p.checkOrder(key, p.lastKey); !isValid {
+		key = ""
 	}
-	p.consume("<StorageClass>STANDARD</StorageClass>")
-	parent.isEmpty = p.consume("</Contents>")
-	for child, ok := p.readChild(parent); ok; child, ok = p.readChild(parent) {
-		switch child.name {
-		case "Key":
-			key = p.readRawText(child)
-		case "LastModified":
-			lastModified = p.readRawText(child)
-		case "ETag":
-			etag = p.readRawText(child)
-		case "Size":
-			size = p.readRawText(child)
-		case "StorageClass":
-			class = object.ParseStorageClass(p.readRawText(child))
-		default:
-			p.skipElement(child, 2)
+	p.parsed, p.parsedCount = p.parsed.AppendWithClass(key, entry.Fingerprint, entry.StorageClass), p.parsedCount+1
+	p.lastKey = p.parsed[start:].GetFirstKey()
+}
+
+// decodeName resolves XML references and the assumed URL encoding. The result is valid until the next call.
+func (p *listParser) decodeName(name string) string {
+	if !mayHaveEscapes(name) {
+		return name
+	}
+	name = p.resolveReferences(name)
+	if strings.IndexByte(name, '+') < 0 && strings.IndexByte(name, '%') < 0 {
+		return name
+	}
+	if p.hasEscapes = true; !p.assumesURLEncoding {
+		return name
+	}
+	// This is url.QueryUnescape without an allocation.
+	decoded := p.decodedName[:0]
+	for rest := name; rest != ""; {
+		literal, escaped, hasEscape := strings.Cut(rest, "%")
+		start := len(decoded)
+		decoded, rest = append(decoded, literal...), escaped[min(2, len(escaped)):]
+		for index := strings.IndexByte(literal, '+'); index >= 0; index = bytes.IndexByte(decoded[start:], '+') {
+			start += index
+			decoded[start] = ' '
 		}
-	}
-	p.keys = append(p.keys, object.Entry{Key: key, StorageClass: class})
-	entry := &p.keys[len(p.keys)-1]
-	parsedTime, timeErr := p.times.parse(lastModified)
-	parsedSize, sizeErr := strconv.Atoi(size)
-	entry.ETag, entry.Size, entry.LastModified = p.parseETag(etag), int64(parsedSize), parsedTime
-	if !entry.Exists() || len(entry.ETag.Opaque) > object.MaxKeyLength || entry.Size < 0 || sizeErr != nil || timeErr != nil {
-		p.failf("key %q lacks a valid ETag, Size or LastModified", key)
-	}
-}
-
-// readLeadingFields consumes an object's Key, LastModified and ETag if they follow each other directly, and otherwise nothing.
-// Its tags are constants, whose comparisons are inlined.
-func (p *listParser) readLeadingFields() (key, lastModified, etag string) {
-	const start, afterKey, afterTime, end = "<Key>", "</Key><LastModified>", "</LastModified><ETag>", "</ETag>"
-	rest := p.rest
-	if len(rest) < len(start) || rest[:len(start)] != start {
-		return "", "", ""
-	}
-	if key, rest = cutText(rest[len(start):]); len(rest) < len(afterKey) || rest[:len(afterKey)] != afterKey {
-		return "", "", ""
-	}
-	if lastModified, rest = cutText(rest[len(afterKey):]); len(rest) < len(afterTime) || rest[:len(afterTime)] != afterTime {
-		return "", "", ""
-	}
-	if etag, rest = cutText(rest[len(afterTime):]); len(rest) < len(end) || rest[:len(end)] != end {
-		return "", "", ""
-	}
-	p.rest = rest[len(end):]
-	return key, lastModified, etag
-}
-
-// cutText cuts text before its first tag.
-func cutText(text string) (before, rest string) {
-	end := max(strings.IndexByte(text, '<'), 0)
-	return text[:end], text[end:]
-}
-
-func (p *listParser) parseETag(text string) object.ETag {
-	for _, quote := range [...]string{"&quot;", "&#34;"} {
-		if len(text) > 2*len(quote) && strings.HasPrefix(text, quote) && strings.HasSuffix(text, quote) {
-			if etag := object.ParseETag(text[len(quote) : len(text)-len(quote)]); etag.Form != 0 && text[len(quote)] != '"' {
-				return etag
+		if hasEscape {
+			var character [1]byte
+			if count, _ := hex.Decode(character[:], []byte(escaped[:len(escaped)-len(rest)])); count != 1 {
+				p.rejectName(fmt.Errorf("LIST response is malformed: name %q has an invalid URL escape", name))
 			}
+			decoded = append(decoded, character[0])
 		}
 	}
-	return object.ParseETag(p.resolveReferences(text))
+	p.decodedName = decoded
+	return asString(decoded)
 }
 
-// decodeNames resolves XML references and, if the store says that it applied it, URL encoding.
-func (p *listParser) decodeNames(entries []object.Entry) {
-	for i := range entries {
-		name := entries[i].Key
-		if strings.IndexByte(name, '&') >= 0 {
-			name = strings.Clone(p.resolveReferences(name))
+// mayHaveEscapes is true if name has a byte below ",", as "%", "&" and "+" are. It tests eight at a time.
+func mayHaveEscapes(name string) bool {
+	const ones = 0x0101010101010101
+	if len(name) < 8 {
+		return true
+	}
+	text := unsafe.Slice(unsafe.StringData(name), len(name))
+	word := binary.LittleEndian.Uint64(text[len(text)-8:])
+	borrows := (word - ','*ones) &^ word
+	for ; len(text) > 8; text = text[8:] {
+		word = binary.LittleEndian.Uint64(text)
+		borrows |= (word - ','*ones) &^ word
+	}
+	return borrows&(0x80*ones) != 0
+}
+
+// mergePrefixes sets the entries of page to the objects and the common prefixes, in order.
+func (p *listParser) mergePrefixes(page *object.ListPage) {
+	objects, previous := p.parsed, ""
+	var skipped object.Entry
+	for index, prefix := range p.prefixes {
+		if !p.checkName(prefix, true) {
+			return
 		}
-		if p.isURLEncoded && (strings.IndexByte(name, '%') >= 0 || strings.IndexByte(name, '+') >= 0) {
-			name = p.decodeURL(name)
+		// S3 omits the common prefix that contains start-after, and some other stores list it.
+		if index == 0 && strings.HasPrefix(p.request.StartAfter, prefix) {
+			page.Count--
+			continue
 		}
-		entries[i].Key = name
+		p.checkOrder(prefix, previous)
+		rest := objects
+		for len(rest) > 0 && rest.GetFirstKey() < prefix {
+			rest, _ = rest.DecodeFirst(&skipped)
+		}
+		page.Entries = append(page.Entries, objects[:len(objects)-len(rest)]...).Append(prefix, object.Fingerprint{})
+		objects, previous = rest, prefix
+	}
+	page.Entries = append(page.Entries, objects...)
+}
+
+func (p *listParser) rejectName(err error) {
+	if p.nameErr == nil {
+		p.nameErr = err
 	}
 }
 
-// decodeURL is url.QueryUnescape without an allocation for each name.
-func (p *listParser) decodeURL(name string) string {
-	start := len(p.decodedNames)
-	decoded := append(p.decodedNames, name...) // It is decoded in place.
-	end := start
-	for i := 0; i < len(name); i, end = i+1, end+1 {
-		switch character := name[i]; character {
-		case '+':
-			decoded[end] = ' '
-		case '%':
-			if count, _ := hex.Decode(decoded[end:end+1], []byte(name[i+1:min(i+3, len(name))])); count != 1 {
-				p.failf("name %q has an invalid URL escape", name)
-			}
-			i += 2
-		default:
-			decoded[end] = character
-		}
+// checkOrder rejects name unless it follows previous, or start-after if that is empty.
+func (p *listParser) checkOrder(name, previous string) {
+	switch startAfter := p.request.StartAfter; {
+	case previous != "" && name <= previous:
+		p.rejectName(newOrderError(name, previous))
+	case previous == "" && name <= startAfter:
+		p.rejectName(fmt.Errorf("%w: %q is not after start-after %q", errListOrder, name, startAfter))
 	}
-	p.decodedNames = decoded[:end]
-	return asString(p.decodedNames[start:])
 }
 
-// mergeEntries merges keys and common prefixes into p.parsed, and checks each name against the request.
-func (p *listParser) mergeEntries(page *object.ListPage, request object.ListRequest) error {
-	keys, prefixes, prefix, previous := p.keys, p.prefixes, request.Prefix.Key(), ""
-	for len(keys)+len(prefixes) > 0 {
-		var entry *object.Entry
-		if len(prefixes) == 0 || (len(keys) > 0 && keys[0].Key < prefixes[0].Key) {
-			entry, keys = &keys[0], keys[1:]
-		} else {
-			entry, prefixes = &prefixes[0], prefixes[1:]
-		}
-		if err := validateName(entry, prefix, request.Delimiter); err != nil {
-			return err
-		}
-		if entry.Key <= previous {
-			return newOrderError(entry.Key, previous)
-		}
-		previous = entry.Key
-		switch {
-		case entry.Key > request.StartAfter:
-			p.parsed = p.parsed.AppendWithClass(entry.Key, entry.Fingerprint, entry.StorageClass)
-		case entry.IsPrefix() && strings.HasPrefix(request.StartAfter, entry.Key):
-			page.Count-- // S3 omits the common prefix that contains start-after, and some other stores list it
-		default:
-			return fmt.Errorf("%w: %q is not after start-after %q", errListOrder, entry.Key, request.StartAfter)
-		}
+// checkName reports whether the request's prefix and delimiter allow name, and otherwise rejects it.
+func (p *listParser) checkName(name string, isPrefix bool) bool {
+	suffix, isUnderPrefix := strings.CutPrefix(name, p.prefix)
+	if !isUnderPrefix || len(name) > object.MaxKeyLength {
+		p.rejectName(fmt.Errorf("LIST response has %q, expected a name of at most %d bytes under the prefix %q",
+			name, object.MaxKeyLength, p.prefix))
+		return false
 	}
-	return nil
-}
-
-func validateName(entry *object.Entry, prefix, delimiter string) error {
-	suffix, isUnderPrefix := strings.CutPrefix(entry.Key, prefix)
-	if !isUnderPrefix || len(entry.Key) > object.MaxKeyLength {
-		return fmt.Errorf("LIST response has %q, expected a name of at most %d bytes under the prefix %q",
-			entry.Key, object.MaxKeyLength, prefix)
-	}
-	index := -1
+	index, delimiter := -1, p.request.Delimiter
 	if delimiter != "" {
 		index = strings.Index(suffix, delimiter)
 	}
-	if entry.IsPrefix() != (index >= 0) || (index >= 0 && index+len(delimiter) != len(suffix)) {
-		return fmt.Errorf("LIST response does not group %q by the delimiter %q under the prefix %q",
-			entry.Key, delimiter, prefix)
+	if isPrefix != (index >= 0) || (index >= 0 && index+len(delimiter) != len(suffix)) {
+		p.rejectName(fmt.Errorf("LIST response does not group %q by the delimiter %q under the prefix %q", name, delimiter, p.prefix))
+		return false
 	}
-	return nil
+	return true
 }

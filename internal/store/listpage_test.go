@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"net/url"
 	"slices"
@@ -200,6 +201,40 @@ func TestTimeParserAgreesWithTheStandardLibrary(t *testing.T) {
 			if actual, err := parser.parse(text); (err == nil) != (expectedErr == nil) || (err == nil && actual != expected.Unix()) {
 				t.Errorf("%q is parsed as %d with %v, expected %d with %v", text, actual, err, expected.Unix(), expectedErr)
 			}
+		}
+	}
+}
+
+// The first object of a page is tokenized, and each later one is compared with the markup of its predecessor.
+func TestEveryObjectIsReadAsIfItWereFirst(t *testing.T) {
+	request := object.ListRequest{Prefix: "b/", MaxKeys: 3}
+	for _, quote := range []string{"&quot;", "&#34;", `"`, ""} {
+		format := func(key string) string {
+			return strings.NewReplacer("&quot;", quote, "f&quot;</ETag>", "f-12"+quote+"</ETag>"+checksumElements).Replace(formatContents(key))
+		}
+		first, valid := format("!"), format("directory/file")
+		for index := range len(valid) {
+			for _, replacement := range []string{"", "0", "9", "a", "F", "g", "-", "+", "%", "&", "<", " ", "/", "\xe1", "99999999999999999999"} {
+				changed := valid[:index] + replacement + valid[index+1:]
+				expected, expectedErr := parseListPage([]byte(formatPage(changed)), request)
+				page, err := parseListPage([]byte(formatPage(first+changed)), request)
+				if errors.Is(err, errListOrder) {
+					continue
+				}
+				if (err == nil) != (expectedErr == nil) || (err == nil && !slices.Equal(getEntries(page)[1:], getEntries(expected))) {
+					t.Fatalf("%s gives %v with error %v, expected %v with %v", changed, getEntries(page), err, getEntries(expected), expectedErr)
+				}
+			}
+		}
+	}
+}
+
+func TestNamesAreDecodedOnlyIfTheStoreHasEncodedThem(t *testing.T) {
+	for _, key := range []string{"100%", "directory/100%zz", "directory+/file-with-a-long-name", "directory/file%41"} {
+		document := strings.Replace(formatPage(formatContents("0")+formatContents(key)), "<EncodingType>url</EncodingType>", "", 1)
+		page, err := parseListPage([]byte(document), object.ListRequest{Prefix: "b/", MaxKeys: 2})
+		if err != nil || getEntries(page)[1].Key != key {
+			t.Errorf("the entries are %v with error %v, expected the key %q", getEntries(page), err, key)
 		}
 	}
 }

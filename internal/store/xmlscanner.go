@@ -133,17 +133,6 @@ func (s *xmlScanner) readRawText(current element) string {
 	return text
 }
 
-// readField consumes the next element and returns its raw text if it has exactly these tags. Otherwise it returns "".
-func (s *xmlScanner) readField(startTag, endTag string) string {
-	rest, ok := strings.CutPrefix(s.rest, startTag)
-	end := strings.IndexByte(rest, '<')
-	if !ok || end < 0 || !strings.HasPrefix(rest[end:], endTag) {
-		return ""
-	}
-	s.rest = rest[end+len(endTag):]
-	return rest[:end]
-}
-
 // readText is readRawText with references resolved. The result is valid until the next call.
 func (s *xmlScanner) readText(current element) string {
 	return s.resolveReferences(s.readRawText(current))
