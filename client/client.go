@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
@@ -27,6 +28,10 @@ type Config struct {
 	// Endpoints are the native addresses (host:port) of some workers. One reachable worker is enough.
 	Endpoints                    []string
 	AccessKeyID, SecretAccessKey string
+	// Without an access key, the client assumes Role, an ID or ARN, with the web identity token that GetToken returns. It renews
+	// its temporary key by itself, and calls GetToken each time, from any goroutine.
+	Role     string
+	GetToken func() (string, error)
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
 	// ReadAheadBytes (default 128 MiB) is the memory that all sequential reads together hold ahead of their readers.
@@ -39,9 +44,12 @@ type Config struct {
 	Zone string
 }
 
-// ConfigFromEnvironment reads RINGCACHE_ENDPOINTS (comma-separated), RINGCACHE_ZONE, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+// ConfigFromEnvironment reads RINGCACHE_ENDPOINTS (comma-separated), RINGCACHE_ZONE, AWS_ACCESS_KEY_ID,
+// AWS_SECRET_ACCESS_KEY, AWS_ROLE_ARN and AWS_WEB_IDENTITY_TOKEN_FILE.
 func ConfigFromEnvironment() Config {
+	role, getToken := auth.LookupWebIdentity()
 	return Config{
+		Role: role, GetToken: getToken,
 		Endpoints:       strings.Fields(strings.ReplaceAll(os.Getenv("RINGCACHE_ENDPOINTS"), ",", " ")),
 		Zone:            strings.TrimSpace(os.Getenv("RINGCACHE_ZONE")),
 		AccessKeyID:     strings.TrimSpace(os.Getenv("AWS_ACCESS_KEY_ID")),
@@ -49,12 +57,15 @@ func ConfigFromEnvironment() Config {
 	}
 }
 
+func (c *Config) assumesRole() bool { return c.AccessKeyID == "" && c.Role != "" && c.GetToken != nil }
+
 func (c *Config) validate() error {
 	switch {
 	case len(c.Endpoints) == 0:
 		return errors.New("no endpoint: set RINGCACHE_ENDPOINTS or Config.Endpoints")
-	case c.AccessKeyID == "" || c.SecretAccessKey == "":
-		return errors.New("no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or Config.AccessKeyID and Config.SecretAccessKey")
+	case (c.AccessKeyID == "" || c.SecretAccessKey == "") && !c.assumesRole():
+		return errors.New("no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or Config.AccessKeyID and Config.SecretAccessKey, " +
+			"or a role and its token")
 	case c.ReadAheadBytes < 0 || c.RetryTimeout < 0:
 		return fmt.Errorf("ReadAheadBytes is %d and RetryTimeout is %v, expected neither to be negative",
 			c.ReadAheadBytes, c.RetryTimeout)
@@ -78,9 +89,12 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
+	dial := rpc.DialConfig{KeyID: config.AccessKeyID, Secret: config.SecretAccessKey, TLS: config.TLS}
+	if config.assumesRole() {
+		dial.Session = rpc.NewSession(config.Role, config.GetToken)
+	}
 	routes, err := router.Dial(ctx, config.Endpoints, router.Config{
-		Dial:           rpc.DialConfig{KeyID: config.AccessKeyID, Secret: config.SecretAccessKey, TLS: config.TLS},
-		ReadAheadBytes: config.ReadAheadBytes, RetryTimeout: config.RetryTimeout, Zone: config.Zone,
+		Dial: dial, ReadAheadBytes: config.ReadAheadBytes, RetryTimeout: config.RetryTimeout, Zone: config.Zone,
 	})
 	if err != nil {
 		return nil, err

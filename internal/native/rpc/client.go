@@ -84,7 +84,7 @@ func (c *Client) Call(ctx context.Context, class ConnectionClass, call *Call) er
 
 // CallAhead is Call without the wait for a turn. It is for the few calls on which the waiting ones depend.
 func (c *Client) CallAhead(ctx context.Context, class ConnectionClass, call *Call) error {
-	if c.config.KeyID == "" && len(call.Request) <= MaxInlineRequestSize {
+	if c.config.KeyID == "" && c.config.Session == nil && len(call.Request) <= MaxInlineRequestSize {
 		call.KeyID = call.KeyID[:min(len(call.KeyID), maxRequestHeadSize)]
 	} else {
 		call.KeyID = ""
@@ -94,7 +94,7 @@ func (c *Client) CallAhead(ctx context.Context, class ConnectionClass, call *Cal
 	for index := range c.classes[class] {
 		slot := &c.classes[class][index]
 		candidate := slot.Load()
-		if candidate == nil || candidate.hasFailed() {
+		if candidate == nil || !candidate.acceptsCalls() {
 			candidate = c.replaceConnection(class, slot, candidate)
 			if candidate == nil {
 				return &disconnectError{c.address, errClientClosed}
@@ -182,7 +182,7 @@ func (c *Client) acquireStream() (stream *connection) {
 	if c.isClosed {
 		return nil
 	}
-	for stream == nil || stream.hasFailed() {
+	for stream == nil || !stream.acceptsCalls() {
 		last := len(c.idleStreams) - 1
 		if last < 0 {
 			stream = newConnection(c.address, c.config, false, c.handleStall, nil)

@@ -50,6 +50,7 @@ type connection struct {
 	readCount atomic.Uint32
 	// isReceiving is true while the data of a claimed call is being read.
 	isReceiving atomic.Bool
+	isRetired   atomic.Bool
 
 	mutex  sync.Mutex
 	stream net.Conn // nil while connecting
@@ -81,7 +82,7 @@ func newConnection(
 	defer c.mutex.Unlock()
 	c.watchdog = time.AfterFunc(idleTimeout, c.checkProgress)
 	go func() {
-		stream, err := dial(c.ctx, address, config)
+		stream, err := c.connect(config)
 		if onConnect != nil {
 			onConnect(stream, err)
 		}
@@ -245,6 +246,8 @@ func (c *connection) checkProgress() {
 		}
 	case isWaiting || (c.isTicking && c.wasUsed):
 		c.watchdog.Reset(tickInterval)
+	case c.isRetired.Load():
+		cause = errIdle
 	case c.isTicking || c.wasUsed:
 		c.isTicking = false
 		c.watchdog.Reset(idleTimeout)

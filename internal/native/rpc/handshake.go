@@ -12,6 +12,7 @@ import (
 	"math"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/auth"
@@ -53,6 +54,8 @@ const (
 type DialConfig struct {
 	// KeyID is the access key ID. If it is empty, the caller is a peer and Secret is the peer secret.
 	KeyID, Secret string
+	// Session, if it is not nil, supplies temporary keys in place of those two.
+	Session *Session
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
 	// Cluster makes a worker with another identity unreachable. Addresses are reused, and clusters can share access keys.
@@ -120,6 +123,10 @@ func computeProof(connection net.Conn, secret, role string, transcript ...[]byte
 
 // dial connects and authenticates. An *object.Error is a rejection that another attempt would repeat, or ErrOverloaded.
 func dial(ctx context.Context, address string, config DialConfig) (net.Conn, error) {
+	return runHandshake(ctx, address, config, authenticateToServer)
+}
+
+func runHandshake(ctx context.Context, address string, config DialConfig, handshake func(net.Conn, DialConfig) error) (net.Conn, error) {
 	if len(config.KeyID) > math.MaxUint8 {
 		return nil, object.ErrInvalidArgument.Withf("access key ID has %d bytes, the limit is %d",
 			len(config.KeyID), math.MaxUint8)
@@ -141,7 +148,7 @@ func dial(ctx context.Context, address string, config DialConfig) (net.Conn, err
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	stopClosing := context.AfterFunc(ctx, func() { socket.Close() })
-	err = authenticateToServer(connection, config)
+	err = handshake(connection, config)
 	if !stopClosing() {
 		return nil, fmt.Errorf("handshake: %w", ctx.Err())
 	}
@@ -252,6 +259,13 @@ func authenticateClient(connection net.Conn, config *ServerConfig, admitClient f
 	if !config.acceptsIdentity(expected) {
 		return refuse(statusOtherCluster, errors.New("the client expects a worker of another cluster"))
 	}
+	if roleID, isExchange := strings.CutPrefix(string(keyID), rolePrefix); isExchange {
+		role, err := auth.FindRole(config.Keys, roleID)
+		if err != nil {
+			return refuse(statusDenied, err)
+		}
+		return nil, serveExchange(connection, role)
+	}
 	key, secret := config.findKey(string(keyID))
 	clientProof, err := computeProof(connection, secret, "client", hellos, expected[:])
 	if err != nil {
@@ -271,12 +285,12 @@ func (c *ServerConfig) acceptsIdentity(expected ClusterIdentity) bool {
 	return expected.IsZero() || expected == c.WorkerIdentity || (c.AcceptsCluster != nil && c.AcceptsCluster(expected))
 }
 
-// findKey returns an empty secret for an unknown key.
+// findKey returns an empty secret for an unknown or expired key.
 func (c *ServerConfig) findKey(keyID string) (key *auth.Key, secret string) {
 	if keyID == "" {
 		return peerKey, c.PeerSecret
 	}
-	if key = c.Keys.FindKey(keyID); key == nil {
+	if key = c.Keys.FindKey(keyID); key == nil || key.HasExpired(time.Now()) {
 		return nil, ""
 	}
 	return key, key.Secret
