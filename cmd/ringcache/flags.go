@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/config"
+	"github.com/loxbridge/ringcache/internal/usage"
 )
 
 // clientFlags holds the flags of every subcommand that talks to workers over the native protocol.
@@ -73,6 +75,7 @@ func (f *clientFlags) loadTLS() (*tls.Config, error) {
 // serverFlags holds the flags of every subcommand that authenticates clients.
 type serverFlags struct {
 	keysPath, certificatePath, privateKeyPath string
+	accessLogPath                             string
 	domains                                   []string
 }
 
@@ -83,6 +86,7 @@ func addServerFlags(command *cobra.Command) *serverFlags {
 		"TOML `file` of client access keys (default: the AWS_ACCESS_KEY_ID pair, with full access)")
 	flags.Var(config.NewStringList(&f.domains), "s3-domain",
 		"host `name` whose subdomains are buckets, for virtual-hosted URLs; repeatable")
+	flags.StringVar(&f.accessLogPath, "access-log", "", "`file` that gets one line of JSON for each client request, or - for standard output")
 	flags.StringVar(&f.certificatePath, "tls-cert", "", "PEM `file` of the certificate chain; turns on TLS")
 	flags.StringVar(&f.privateKeyPath, "tls-key", "", "PEM `file` of the certificate's private key")
 	return f
@@ -95,6 +99,15 @@ func (f *serverFlags) load(ctx context.Context) (auth.KeySource, *tls.Config, er
 	}
 	serverTLS, err := config.LoadServerTLS(f.certificatePath, f.privateKeyPath)
 	return keys, serverTLS, err
+}
+
+// openAccessLog returns nil without --access-log.
+func (f *serverFlags) openAccessLog() (*usage.Log, error) {
+	log, err := usage.OpenLog(f.accessLogPath, slog.Default())
+	if err != nil {
+		return nil, fmt.Errorf("--access-log: %w", err)
+	}
+	return log, nil
 }
 
 // loadKeys follows --keys-file until the process exits, since it still serves requests after ctx has ended.

@@ -13,6 +13,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/s3/readguard"
 	"github.com/loxbridge/ringcache/internal/s3/s3server"
 	"github.com/loxbridge/ringcache/internal/system/overload"
+	"github.com/loxbridge/ringcache/internal/usage"
 	"github.com/loxbridge/ringcache/internal/worker"
 	"github.com/loxbridge/ringcache/internal/worker/admin"
 	"github.com/loxbridge/ringcache/internal/worker/writethrough"
@@ -60,6 +61,12 @@ func (f *gatewayFlags) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	accessLog, err := f.server.openAccessLog()
+	if err != nil {
+		return err
+	}
+	defer accessLog.Close()
+	meter := usage.NewMeter(accessLog)
 	backend, err := settings.dialRouter(ctx, int64(f.readAheadLimit))
 	if err != nil {
 		return err
@@ -74,13 +81,15 @@ func (f *gatewayFlags) run(ctx context.Context) error {
 	backend.SetRingListener(overloadController.HandleRingChange)
 	server := s3server.New(s3server.Config{
 		Backend: backend, Keys: keys, Domains: f.server.domains, TLS: serverTLS, Overload: overloadController,
-		Logger:         slog.Default(),
+		Usage: meter, Logger: slog.Default(),
 		PageCacheBytes: int64(f.readAheadLimit) / 8,
 		Guard:          readguard.New(writethrough.Cluster{Router: backend}, nil, gatewayGuardBytes),
 	})
 	defer server.Close()
 	go worker.LimitHeap(ctx, int64(f.readAheadLimit+f.readAheadLimit/8)+gatewayGuardBytes+gatewayRequestBytes)
 	failures, metrics := make(chan error, 3), []prometheus.Collector{server, admin.NewKeysCollector(keys)}
+	// The workers count these requests again, under the gateway's key, so the names differ.
+	metrics = append(metrics, admin.NewUsageCollector(meter, "ringcache_gateway"))
 	if serverTLS != nil {
 		chainExpiry, err := config.GetServedChainExpiry(serverTLS)
 		if err != nil {

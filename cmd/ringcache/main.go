@@ -51,7 +51,7 @@ func newRootCommand() *cobra.Command {
 		newMountCommand(), newMountWriteBackCommand(),
 		newLsCommand(), newStatCommand(), newCatCommand(), newCpCommand(), newRmCommand(), newTrashCommand(), newSyncCommand(),
 		newPreloadCommand(), newPinCommand(), newUnpinCommand(), newEvictCommand(), newPolicyCommand(),
-		newStatusCommand(), newDrainCommand(), newConfirmStoppedCommand(), newBenchCommand(), newVerifyCommand(), newVersionCommand(),
+		newStatusCommand(), newTopCommand(), newDrainCommand(), newConfirmStoppedCommand(), newBenchCommand(), newVerifyCommand(), newVersionCommand(),
 	)
 	return root
 }

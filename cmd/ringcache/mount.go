@@ -1,16 +1,21 @@
 package main
 
 import (
+	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/cli/fuse"
+	"github.com/loxbridge/ringcache/internal/cli/fusemetrics"
 	"github.com/loxbridge/ringcache/internal/config"
+	"github.com/loxbridge/ringcache/internal/worker/admin"
 )
 
 func newMountCommand() *cobra.Command {
@@ -28,6 +33,7 @@ func newMountCommand() *cobra.Command {
 	flags.Var(&directReadSize, "direct-read-size", "file size from which reads bypass the page cache; 0 means never")
 	flags.BoolVar(&mount.AllowsOtherUsers, "allow-other", false, "give every local user the access of the key")
 	flags.BoolVar(&mount.IsReadOnly, "read-only", false, "mount read-only")
+	adminAddress := flags.String("admin-listen", "", "`host:port` of /healthz, /readyz, /metrics and /debug/pprof (default: none)")
 	clientFlags := addReaderFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		prefix, err := config.ParseRemotePath(arguments[0])
@@ -49,7 +55,20 @@ func newMountCommand() *cobra.Command {
 		defer c.Close()
 		mount.Client, mount.Prefix, mount.MountPoint, mount.Logger = c, config.ToDirectory(prefix), arguments[1], slog.Default()
 		mount.DirectReadSize = int64(directReadSize)
+		var isMounted atomic.Bool
+		if *adminAddress != "" {
+			listener, err := net.Listen("tcp", *adminAddress)
+			if err != nil {
+				return fmt.Errorf("--admin-listen: %w", err)
+			}
+			metrics := fusemetrics.New()
+			mount.Wrap = metrics.Wrap
+			server := admin.NewHTTPServer(isMounted.Load, metrics)
+			defer server.Close()
+			go func() { _ = server.Serve(listener) }() // The mount outlives a failure of its metrics.
+		}
 		return fuse.Serve(command.Context(), mount, func() {
+			isMounted.Store(true)
 			slog.Info("mounted", "prefix", config.FormatRemotePath(mount.Prefix), "directory", mount.MountPoint)
 		})
 	}

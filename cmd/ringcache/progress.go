@@ -17,6 +17,11 @@ import (
 // progressLineInterval is how often progress is printed where standard error is not a terminal.
 const progressLineInterval = 10 * time.Second
 
+func isTerminal(file *os.File) bool {
+	info, err := file.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
+}
+
 // startProgress shows a bar on a terminal, and otherwise a line from time to time. Under --json it shows nothing.
 // Until stop is called, errors must be written to errorOutput.
 func startProgress(command *cobra.Command, getTotals func() transfer.Totals) (errorOutput io.Writer, stop func()) {
@@ -41,7 +46,7 @@ func startProgress(command *cobra.Command, getTotals func() transfer.Totals) (er
 			}
 		}
 	}
-	if info, err := os.Stderr.Stat(); err != nil || info.Mode()&os.ModeCharDevice == 0 {
+	if !isTerminal(os.Stderr) {
 		go repeat(progressLineInterval, func() { _, _ = fmt.Fprintln(command.ErrOrStderr(), describe()) })
 		return command.ErrOrStderr(), func() { close(stopped) }
 	}

@@ -131,11 +131,11 @@ func printClusterStatus(command *cobra.Command, settings clientSettings) (err er
 
 func writeWorkerTable(output io.Writer, records []workerRecord) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "WORKER\tADDRESS\tSTATE\tEPOCH\tLEASES (STORE/PEER)\tENTRIES\tMEMORY\tDISK\tHITS (READS/BYTES)\tSTORE REQUESTS\tTHROTTLED")
+	fmt.Fprintln(table, "WORKER\tADDRESS\tZONE\tSTATE\tEPOCH\tLEASES (STORE/PEER)\tENTRIES\tMEMORY\tDISK\tHITS (READS/BYTES)\tSTORE REQUESTS\tTHROTTLED")
 	var notes []string
 	for _, r := range records {
 		if r.Status == nil {
-			fmt.Fprintf(table, "-\t%s\tunreachable\t-\t-\t-\t-\t-\t-\t-\t-\n", quoteIfUnsafe(r.Address))
+			fmt.Fprintf(table, "-\t%s\t-\tunreachable\t-\t-\t-\t-\t-\t-\t-\t-\n", quoteIfUnsafe(r.Address))
 			notes = append(notes, r.Address+": "+r.Error)
 			continue
 		}
@@ -144,8 +144,8 @@ func writeWorkerTable(output io.Writer, records []workerRecord) error {
 			requestCount += count
 		}
 		reads := &r.Reads
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%.1fs/%.1fs\t%d\t%s\t%s\t%s/%s\t%d\t%d\n",
-			quoteIfUnsafe(r.ID), quoteIfUnsafe(r.Address), r.State, r.Epoch,
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%.1fs/%.1fs\t%d\t%s\t%s\t%s/%s\t%d\t%d\n",
+			quoteIfUnsafe(r.ID), quoteIfUnsafe(r.Address), quoteIfUnsafe(cmp.Or(r.Zone, "-")), r.State, r.Epoch,
 			r.StoreLeaseSeconds, r.PeerLeaseSeconds, r.EntryCount,
 			humanize.IBytes(uint64(reads.Cache.Memory.UsedBytes)), humanize.IBytes(uint64(reads.Cache.Disk.UsedBytes)),
 			formatHitRate(reads.FromMemory.ReadCount+reads.FromDisk.ReadCount+reads.FromPeer.ReadCount,

@@ -38,10 +38,14 @@ func newWorkerCommand() *cobra.Command {
 		Short: "Run one worker",
 		Long:  "Run one worker. Credentials for the store come from the standard AWS chain. SIGTERM drains the worker.",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if err := f.completeConfig(command.Context()); err != nil {
 				return err
 			}
+			if f.config.AccessLog, err = f.server.openAccessLog(); err != nil {
+				return err
+			}
+			defer f.config.AccessLog.Close()
 			return worker.Run(command.Context(), f.config)
 		},
 	}

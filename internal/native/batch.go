@@ -61,6 +61,7 @@ func (h *handler) serveStatHits(request *rpc.Request, reply *rpc.Reply) {
 		reply.Head = append(reply.Head, byte(setIf(isHit, 1)))
 		if isHit {
 			reply.Head = object.AppendFingerprint(reply.Head, info.Fingerprint)
+			request.Usage.AddHit(methodNames[methodStat], stat.Path, 0)
 		}
 	}
 }

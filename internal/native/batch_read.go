@@ -113,5 +113,6 @@ func (h *handler) tryAppendReadHit(request *rpc.Request, lookup *Lookup, reply *
 	}
 	reply.Head = object.AppendFingerprint(append(reply.Head, 1), result.Fingerprint)
 	reply.Data = append(reply.Data, result.Data.Bytes...)
+	request.Usage.AddHit(methodNames[methodRead], lookup.Path, len(result.Data.Bytes))
 	return true
 }

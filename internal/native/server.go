@@ -13,6 +13,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/system/overload"
 	"github.com/loxbridge/ringcache/internal/timeouts"
+	"github.com/loxbridge/ringcache/internal/usage"
 )
 
 // ReadTimeout is the longest that a worker holds a stat, a read or a page, for a lease or for the store.
@@ -42,6 +43,8 @@ type ServerConfig struct {
 	// Overload, if it is not nil, refuses late stats and reads. It exempts the later blocks of a read, listings and
 	// mutations, whose refusal would waste work already done.
 	Overload *overload.Controller
+	// Usage can be nil.
+	Usage *usage.Meter
 	rpc.Limits
 	Logger *slog.Logger
 }
@@ -54,7 +57,8 @@ type Server struct {
 	hotPaths      hotPathDetector
 	branches      branchSet
 
-	callCounts, errorCounts [methodCount]atomic.Int64
+	latencies   [methodCount]usage.Histogram
+	errorCounts [methodCount]atomic.Int64
 
 	drainMutex sync.RWMutex
 	isDraining bool
@@ -68,7 +72,7 @@ func NewServer(config ServerConfig) *Server {
 		Keys: config.Keys, PeerSecret: config.PeerSecret, TLS: config.TLS, OnPeerMessage: config.OnPeerMessage,
 		Overload: config.Overload, SheddableMethods: []uint8{methodStat, methodRead, methodReadHits, methodStatInViews},
 		AcceptsCluster: s.acceptsCluster, WorkerIdentity: config.Cluster.Narrow(config.DirectoryID),
-		Limits: config.Limits, Logger: config.Logger,
+		Usage: config.Usage, Limits: config.Limits, Logger: config.Logger,
 	}, (*handler)(s))
 	if config.Relay != nil {
 		s.registerRingWatch()
@@ -123,13 +127,19 @@ type Stats struct {
 	rpc.Stats
 	// Calls and Errors are by method name. They leave out the hits, which InlineCalls counts.
 	Calls, Errors map[string]int64
+	// Latencies has the methods that have been called, and HitMethodName.
+	Latencies map[string]usage.Latencies
 }
 
 // GetStats returns the current counters.
 func (s *Server) GetStats() Stats {
 	stats := Stats{Stats: s.transport.GetStats(), Calls: map[string]int64{}, Errors: map[string]int64{}}
+	stats.Latencies = map[string]usage.Latencies{HitMethodName: s.config.Usage.GetHitLatencies()}
 	for method, name := range methodNames {
-		stats.Calls[name], stats.Errors[name] = s.callCounts[method].Load(), s.errorCounts[method].Load()
+		latencies := s.latencies[method].GetLatencies()
+		if stats.Calls[name], stats.Errors[name] = int64(latencies.Count()), s.errorCounts[method].Load(); stats.Calls[name] > 0 {
+			stats.Latencies[name] = latencies
+		}
 	}
 	return stats
 }

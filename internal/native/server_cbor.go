@@ -26,6 +26,7 @@ func (h *handler) serveCBOR(ctx context.Context, request *rpc.Request, reply *rp
 		return err
 	}
 	request.SetForwardedKeyID(in.KeyID)
+	request.Path, request.BodySize = in.Path, in.Size
 	if err := cmp.Or(authorizeCall(request, &in), validateArguments(request.Method, &in)); err != nil {
 		return err
 	}

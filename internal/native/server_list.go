@@ -72,6 +72,7 @@ func parseListRequest(request *rpc.Request) (object.ListRequest, error) {
 		return listRequest, err
 	}
 	identifyCaller(request, &listRequest.Caller)
+	request.Path = listRequest.Prefix
 	return listRequest, AuthorizePrefix(request.Caller, auth.Read, listRequest.Prefix)
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/system/cpucache"
@@ -35,8 +36,7 @@ func (h *handler) Prefetch(requests rpc.BufferedRequests) (requestCount int) {
 	return requestCount
 }
 
-// TryServe answers hits. It leaves every error to Serve, which parses the request again.
-func (h *handler) TryServe(request *rpc.Request, reply *rpc.Reply) bool {
+func (h *handler) tryServe(request *rpc.Request, reply *rpc.Reply) bool {
 	switch request.Method {
 	case methodStat, methodRead:
 		var lookup Lookup
@@ -106,10 +106,7 @@ func (h *handler) Serve(ctx context.Context, request *rpc.Request, reply *rpc.Re
 	default:
 		err = h.serveCBOR(ctx, request, reply)
 	}
-	h.callCounts[request.Method].Add(1)
-	if err != nil && !errors.Is(err, ErrLookupMissed) {
-		h.errorCounts[request.Method].Add(1)
-	}
+	h.recordCall(request, reply, err, clock.Now().Sub(request.Now))
 	return err
 }
 
@@ -159,6 +156,7 @@ func parseLookup(request *rpc.Request, lookup *Lookup) (flags, error) {
 		return 0, err
 	}
 	identifyCaller(request, &lookup.Caller)
+	request.Path = lookup.Path
 	return bits, AuthorizeObject(request.Caller, auth.Read, lookup.Path)
 }
 
@@ -167,6 +165,7 @@ func parseBlockRequest(request *rpc.Request, block *BlockRequest) error {
 		return err
 	}
 	identifyCaller(request, &block.Caller)
+	request.Path = block.Path
 	return AuthorizeObject(request.Caller, auth.Read, block.Path)
 }
 

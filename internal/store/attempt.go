@@ -27,6 +27,8 @@ func (systemHost) AfterFunc(delay time.Duration, callback func()) { time.AfterFu
 type call struct {
 	scheduler.Request
 	operation operation
+	// keyID is the first Priority.AccessKeyID, which the scheduler's lock guards.
+	keyID string
 	// scheduler is nil in a Client without limits.
 	scheduler  *scheduler.Scheduler
 	admissions chan error
@@ -37,7 +39,7 @@ func (c *Client) newCall(op operation, kind scheduler.Kind, path object.Path) *c
 	if !c.config.IsUnlimited {
 		created.scheduler, created.admissions = c.scheduler, make(chan error, 1)
 		created.OnAdmit = func(err error) { created.admissions <- err }
-		c.applyRequestHandle(&created.Request)
+		created.keyID = c.applyRequestHandle(&created.Request)
 	}
 	return created
 }
@@ -122,7 +124,9 @@ func (c *Client) sendOnce(
 	}
 	current := startAttempt(ctx, pending, max(timeout, pending.MinTimeout))
 	c.counters.requests[pending.operation].Add(1)
+	c.config.Usage.RecordStore(pending.keyID, pending.Path, pending.operation.getPriceClass(), 1)
 	current.err = send(current)
+	c.counters.latencies[pending.operation].Record(clock.Now().Sub(current.startedAt), 1)
 	current.watchdog.Stop()
 	failure := c.classifyResult(current)
 	if ctx.Err() == nil {

@@ -23,6 +23,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
 	"github.com/loxbridge/ringcache/internal/timeouts"
+	"github.com/loxbridge/ringcache/internal/usage"
 )
 
 const (
@@ -55,6 +56,8 @@ type Config struct {
 	// ReconnectPeriod is how long a read is sent again, outside its other limits, while new connections are
 	// refused, or all closed without a response.
 	ReconnectPeriod time.Duration
+	// Usage, if it is not nil, counts the requests by access key and prefix.
+	Usage *usage.Meter
 
 	// credentialsTimeout replaces defaultCredentialsTimeout in tests.
 	credentialsTimeout time.Duration

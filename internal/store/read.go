@@ -18,6 +18,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
+	"github.com/loxbridge/ringcache/internal/usage"
 )
 
 // Timing dates a response.
@@ -200,6 +201,7 @@ func (b *resumingBody) Read(buffer []byte) (int, error) {
 		if count > 0 || err == nil {
 			b.offset, b.failureCount = b.offset+int64(count), 0
 			b.client.counters.readBytes.Add(int64(count))
+			b.client.config.Usage.RecordStore(b.current.call.keyID, b.path, usage.StoreReadBytes, int64(count))
 			return count, nil
 		}
 		b.err = b.resume(err)

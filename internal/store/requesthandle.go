@@ -54,11 +54,11 @@ func (h *RequestHandle) SetPriority(priority scheduler.Priority) {
 }
 
 // applyRequestHandle sets the priority of a request that has not been submitted, and puts it under the handle of c.
-func (c *Client) applyRequestHandle(request *scheduler.Request) {
+func (c *Client) applyRequestHandle(request *scheduler.Request) (keyID string) {
 	h, owner := c.handle, c.scheduler
 	if h == nil {
 		request.Priority.AccessKeyID = c.caller.KeyID
-		return
+		return c.caller.KeyID
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -66,4 +66,5 @@ func (c *Client) applyRequestHandle(request *scheduler.Request) {
 	if h.isCancelled {
 		owner.Cancel(request)
 	}
+	return h.priority.AccessKeyID
 }

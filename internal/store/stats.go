@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
+	"github.com/loxbridge/ringcache/internal/usage"
 )
 
 type operation int
@@ -59,7 +60,18 @@ func (op operation) getKind() scheduler.Kind {
 	return scheduler.KindTransfer
 }
 
+func (op operation) getPriceClass() usage.Counter {
+	switch kind := op.getKind(); {
+	case op == operationDelete, op == operationAbortUpload, op == operationDeleteBucket:
+		return usage.StoreDeletes
+	case kind == scheduler.KindHead, kind == scheduler.KindGet:
+		return usage.StoreReads
+	}
+	return usage.StoreWrites
+}
+
 type counters struct {
+	latencies                                           [len(operationNames)]usage.Histogram
 	requests                                            [len(operationNames)]atomic.Int64
 	throttled, failed, retried, readBytes, writtenBytes atomic.Int64
 	connectivity                                        connectivity
@@ -93,7 +105,16 @@ func (c *Client) Stats() Stats {
 	return stats
 }
 
+// GetReadLatencies returns the times to the responses of HEAD and GET requests.
+func (c *Client) GetReadLatencies() usage.Latencies {
+	latencies := c.counters.latencies[operationHead].GetLatencies()
+	latencies.Add(c.counters.latencies[operationGet].GetLatencies())
+	return latencies
+}
+
 var (
+	durationMetric = prometheus.NewDesc("ringcache_store_request_duration_seconds",
+		"Time from sending a store request to its response, without the body of a GET.", []string{"operation"}, nil)
 	requestsMetric = prometheus.NewDesc("ringcache_store_requests_total", "Requests sent to the store.",
 		[]string{"operation"}, nil)
 	throttledMetric = prometheus.NewDesc("ringcache_store_throttled_total", "Requests that the store throttled.", nil, nil)
@@ -116,6 +137,7 @@ var (
 
 // Describe implements prometheus.Collector.
 func (c *Client) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- durationMetric
 	prometheus.DescribeByCollect(c, descriptions)
 }
 
@@ -127,6 +149,11 @@ func (c *Client) Collect(metrics chan<- prometheus.Metric) {
 	stats := c.Stats()
 	for name, count := range stats.Requests {
 		emitCounter(requestsMetric, count, name)
+	}
+	for op, name := range operationNames {
+		if latencies := c.counters.latencies[op].GetLatencies(); latencies.Count() > 0 {
+			metrics <- prometheus.MustNewConstHistogram(durationMetric, latencies.Count(), latencies.Total.Seconds(), latencies.GetCumulativeBuckets(), name)
+		}
 	}
 	emitCounter(throttledMetric, stats.Throttled)
 	emitCounter(failedMetric, stats.Failed)

@@ -53,6 +53,7 @@ func (w *worker) registerOperator(moveContext context.Context) *admin.Worker {
 	operator := &admin.Worker{
 		ID: w.self.ID, Version: w.config.Version, StalenessBound: w.config.StalenessBound, StartedAt: time.Now(),
 		CertificateExpiry: w.config.CertificateExpiry, Runtime: w.runtime, Store: w.store, Reads: w.reads, Server: w.nativeServer,
+		Zone: w.self.Zone, S3: w.s3Server, Usage: w.usage,
 	}
 	finished := make(chan struct{})
 	leave := sync.OnceValue(func() error {
@@ -63,6 +64,6 @@ func (w *worker) registerOperator(moveContext context.Context) *admin.Worker {
 	operator.Register()
 	(&storeprobe.Prober{ListStore: hiddenStore{w.store, w.config.Control}.List}).Register(w.nativeServer)
 	w.admin.handler.Store(&admin.NewHTTPServer(operator.IsReady, operator, w.store, w.reads, w.s3Server, w.runtime, w.admission, w.trash,
-		admin.NewKeysCollector(w.config.Keys)).Handler)
+		admin.NewKeysCollector(w.config.Keys), admin.NewUsageCollector(w.usage, "ringcache")).Handler)
 	return operator
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/usage"
 	"github.com/loxbridge/ringcache/internal/worker/trash"
 )
 
@@ -58,5 +59,7 @@ type Config struct {
 	ServerTLS, ClientTLS *tls.Config
 	// CertificateExpiry is when the chain of ServerTLS expires, or zero without TLS.
 	CertificateExpiry time.Time
-	Logger            *slog.Logger
+	// AccessLog can be nil.
+	AccessLog *usage.Log
+	Logger    *slog.Logger
 }

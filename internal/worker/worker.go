@@ -25,6 +25,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
 	"github.com/loxbridge/ringcache/internal/system/overload"
 	"github.com/loxbridge/ringcache/internal/timeouts"
+	"github.com/loxbridge/ringcache/internal/usage"
 	"github.com/loxbridge/ringcache/internal/worker/admission"
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 	"github.com/loxbridge/ringcache/internal/worker/datapath"
@@ -41,6 +42,7 @@ type worker struct {
 	config Config
 	budget memoryBudget
 	self   ring.Member
+	usage  *usage.Meter
 	// closers release the parts, last first.
 	closers []func()
 
@@ -73,7 +75,7 @@ func Run(ctx context.Context, config Config) error {
 
 // runOnce runs a worker with the peer secret that it finds at its start.
 func runOnce(ctx context.Context, config Config) error {
-	w := &worker{config: config, budget: newMemoryBudget(config.MemoryLimit)}
+	w := &worker{config: config, budget: newMemoryBudget(config.MemoryLimit), usage: usage.NewMeter(config.AccessLog)}
 	defer w.close()
 	for _, step := range []func(context.Context) error{
 		w.openDataDirectory, w.startAdminServer, w.connectStore, w.listen, w.assemble,
@@ -125,6 +127,7 @@ func (w *worker) getAdvertisedAddress(listener net.Listener) string {
 func (w *worker) connectStore(ctx context.Context) (err error) {
 	w.store, err = store.New(ctx, store.Config{
 		Endpoint: w.config.StoreEndpoint, ReconnectPeriod: timeouts.StoreReconnect, MaxQueueLength: w.budget.getMaxQueueLength(),
+		Usage: w.usage,
 	})
 	if err != nil {
 		return err
@@ -257,7 +260,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 	w.nativeServer = native.NewServer(native.ServerConfig{
 		Service: local, Cached: local, Copies: local, Views: w.runtime, Relay: w.router, Keys: config.Keys,
 		PeerSecret: dial.Secret, Cluster: identity, DirectoryID: w.self.DirectoryID, TLS: config.ServerTLS,
-		OnPeerMessage: w.runtime.HandleMessage, Overload: overloadController, Logger: config.Logger,
+		OnPeerMessage: w.runtime.HandleMessage, Overload: overloadController, Usage: w.usage, Logger: config.Logger,
 		Limits: rpc.Limits{MaxInFlight: w.budget.getMaxWaitingRequests(), MaxBufferedBytes: w.budget.total / 8},
 	})
 	w.reads.Register(w.nativeServer)
@@ -272,7 +275,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 	w.closers = append(w.closers, preloader.Close)
 	w.s3Server = s3server.New(s3server.Config{
 		Backend: w.router, Keys: config.Keys, Domains: config.S3Domains, TLS: config.ServerTLS, Overload: overloadController,
-		PageCacheBytes: w.budget.pages, Logger: config.Logger,
+		PageCacheBytes: w.budget.pages, Usage: w.usage, Logger: config.Logger,
 		MaxActiveRequests: min(w.budget.getMaxWaitingRequests(), s3server.DefaultMaxActiveRequests),
 		Guard:             readguard.New(cluster, guarded, w.budget.guard/2),
 	})

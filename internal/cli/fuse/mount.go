@@ -36,7 +36,9 @@ type Config struct {
 	// AllowsOtherUsers gives every local user the access of the client's key.
 	AllowsOtherUsers bool
 	IsReadOnly       bool
-	Logger           *slog.Logger
+	// Wrap, if it is not nil, returns the file system that receives the kernel's requests.
+	Wrap   func(gofuse.RawFileSystem) gofuse.RawFileSystem
+	Logger *slog.Logger
 }
 
 // Serve mounts the file system, calls onMounted, and serves until ctx ends or the file system is unmounted.
@@ -65,13 +67,17 @@ func Serve(ctx context.Context, config Config, onMounted func()) (err error) {
 	f.streams.ctx, f.streams.cancel = context.WithCancel(context.Background())
 	defer f.streams.stop()
 	options := newMountOptions(config)
-	server, err := gofuse.NewServer(f, config.MountPoint, options)
+	served := gofuse.RawFileSystem(f)
+	if config.Wrap != nil {
+		served = config.Wrap(f)
+	}
+	server, err := gofuse.NewServer(served, config.MountPoint, options)
 	if err != nil {
 		return fmt.Errorf("mount on %s (it needs /dev/fuse, and root or fusermount3): %w", config.MountPoint, err)
 	}
 	f.canMapDirectFiles = server.KernelSettings().Flags64()&gofuse.CAP_DIRECT_IO_ALLOW_MMAP != 0 // from Linux 6.6
 	serve := server.Serve
-	if loop, err := newRequestLoop(f, options); err == nil {
+	if loop, err := newRequestLoop(served, options); err == nil {
 		serve = loop.serve
 	} else {
 		config.Logger.Info("requests are served by blocking reads, which slows small files", "error", err)

@@ -20,6 +20,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/system/descriptors"
 	"github.com/loxbridge/ringcache/internal/system/overload"
 	"github.com/loxbridge/ringcache/internal/system/rawsocket"
+	"github.com/loxbridge/ringcache/internal/usage"
 )
 
 // The default limits of a server.
@@ -51,6 +52,10 @@ type Request struct {
 	Body Body
 	// AfterReply, if Handler.Serve sets it, runs once the response has been written.
 	AfterReply func()
+	// Usage is that of the connection, or nil for a peer. The handler notes the Path and BodySize that it has parsed, for it.
+	Usage    *usage.Tally
+	Path     object.Path
+	BodySize int64
 }
 
 // IsFromPeer reports whether the caller proved the peer secret.
@@ -114,6 +119,8 @@ type ServerConfig struct {
 	// Overload, if it is not nil, refuses late calls of SheddableMethods with ErrOverloaded.
 	Overload         *overload.Controller
 	SheddableMethods []uint8
+	// Usage can be nil.
+	Usage *usage.Meter
 	Limits
 	Logger *slog.Logger
 }

@@ -45,6 +45,9 @@ type serverConnection struct {
 	// isRefusing is the decision for all requests of that read.
 	idleSince          time.Time
 	isBusy, isRefusing bool
+	// busySince is when isBusy was set, and hitCount has the hits since.
+	busySince time.Time
+	hitCount  int64
 
 	inlineCalls, sentBytes, unsentBytes atomic.Int64
 	isReadingPayload, isSwept           atomic.Bool
@@ -96,6 +99,10 @@ func (c *serverConnection) serve(admitClient func(keyID string) bool) (err error
 		return err
 	}
 	_ = c.stream.SetDeadline(time.Time{})
+	if !c.request.IsFromPeer() {
+		host, _, _ := net.SplitHostPort(c.stream.RemoteAddr().String())
+		c.request.Usage = c.server.config.Usage.NewTally(host, c.request.Caller.ID)
+	}
 	for serveBuffered := c.serveBufferedRequests; err == nil; {
 		if err = c.reader.readBatches(c.stream, serveBuffered); err == nil {
 			err = c.serveFrame()
@@ -112,7 +119,10 @@ func (c *serverConnection) serveBufferedRequests() bool {
 		frame, isComplete := c.reader.peekFrame()
 		if !isComplete || !frame.isServedInline() {
 			c.flushBatch(nil)
+			c.request.Usage.Flush()
 			c.idleSince, c.isBusy, c.isRefusing = time.Now(), false, false
+			c.server.config.Usage.RecordHitLatency(c.idleSince.Sub(c.busySince), c.hitCount)
+			c.hitCount = 0
 			return true
 		}
 		if prefetchedCount <= 0 && prefetcher != nil && frame.frameType == frameRequest && !c.isRefusing {
@@ -186,8 +196,8 @@ func (c *serverConnection) serveRequest(frame header, content []byte) {
 		return
 	}
 	if !c.isBusy {
-		c.isBusy, c.isRefusing = true, c.server.config.Overload.ShouldRefuse(getSocket(c.stream).GetRaw(), c.idleSince,
-			time.Now())
+		c.isBusy, c.busySince = true, time.Now()
+		c.isRefusing = c.server.config.Overload.ShouldRefuse(getSocket(c.stream).GetRaw(), c.idleSince, c.busySince)
 	}
 	if c.isRefusing && slices.Contains(c.server.config.SheddableMethods, frame.method) {
 		c.shedCall(frame, frameOverloaded)
@@ -205,6 +215,7 @@ func (c *serverConnection) serveRequest(frame header, content []byte) {
 		return
 	}
 	c.inlineCalls.Add(1)
+	c.hitCount++
 	c.appendToBatch(header{frameType: frameResponse, callID: frame.callID}, c.reply.Head, c.reply.Data)
 	c.reply.release()
 }
@@ -273,7 +284,7 @@ func (c *serverConnection) startCall(frame header, head, payload []byte, body *r
 	c.mutex.Unlock()
 	server.sweeper.add(c)
 
-	request := &Request{Caller: c.request.Caller, Method: frame.method, Payload: payload, Now: c.request.Now}
+	request := &Request{Caller: c.request.Caller, Method: frame.method, Payload: payload, Now: c.request.Now, Usage: c.request.Usage}
 	request.SetForwardedKeyID(keyID)
 	if body != nil {
 		request.Body, body.cancelled = body, ctx.Done()

@@ -12,6 +12,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/s3/readguard"
 	"github.com/loxbridge/ringcache/internal/system/overload"
+	"github.com/loxbridge/ringcache/internal/usage"
 )
 
 // Config is the configuration of a Server. Only Backend and Keys are required.
@@ -35,6 +36,8 @@ type Config struct {
 	Guard *readguard.Guard
 	// Overload, if it is not nil, gives late HeadObject and GetObject requests 503 SlowDown.
 	Overload *overload.Controller
+	// Usage, if it is not nil, counts and logs each request.
+	Usage *usage.Meter
 	// Routes maps a URL path prefix, such as "/_emulator/", to a handler that needs no signature.
 	// The response is buffered.
 	Routes map[string]http.Handler

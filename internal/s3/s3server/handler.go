@@ -39,6 +39,7 @@ type handler struct {
 
 // connectionInfo describes the connection of a request.
 type connectionInfo struct {
+	host        string
 	hostHash    uint64
 	connectedAt time.Time
 	// reader describes the HeadObject or GetObject in progress.
@@ -48,7 +49,7 @@ type connectionInfo struct {
 func (s *Server) newHandler(connection *http1.Connection) http1.Handler {
 	h := &handler{
 		server: s, connection: connection,
-		info: connectionInfo{hostHash: readguard.HashHost(connection.GetRemoteIP()), connectedAt: time.Now()},
+		info: connectionInfo{host: connection.GetRemoteIP().String(), hostHash: readguard.HashHost(connection.GetRemoteIP()), connectedAt: time.Now()},
 	}
 	connection.OnClose = func() { h.share.Release() }
 	return h
@@ -102,6 +103,8 @@ type call struct {
 	connectionInfo *connectionInfo
 	identity       s3api.Identity
 	operation      Operation
+	// path is the object or the prefix of the request, as far as that has been parsed.
+	path object.Path
 	// report is nil unless the request is a mutation.
 	report *object.WriteReport
 	// status is 0 if the request got no response.
@@ -119,7 +122,7 @@ type call struct {
 func (h *handler) startCall(exchange *http1.Exchange) *call {
 	c := h.server.calls.Get().(*call)
 	c.exchange, c.operation, c.status, c.receivedSize, c.sentSize = exchange, Unknown, 0, 0, 0
-	c.connectionInfo, c.hasSentWhitespace = &h.info, false
+	c.connectionInfo, c.hasSentWhitespace, c.path, c.identity.Key = &h.info, false, "", nil
 	return c
 }
 
@@ -132,6 +135,7 @@ func (h *handler) finishCall(c *call, err error) {
 	}
 	duration := time.Since(c.exchange.ReceivedAt)
 	c.statistics.record(c, duration)
+	c.recordUsage(duration)
 	h.idleSince = c.exchange.ReceivedAt.Add(duration)
 	c.ctx, c.exchange, c.report = nil, nil, nil
 	h.server.calls.Put(c)
@@ -184,6 +188,7 @@ func (h *handler) runCall(c *call) (err error) {
 	if isSTSRequest(request) {
 		return h.serveSTS(c)
 	}
+	c.path = request.Path
 	// The signature is not verified first, because a refusal has to cost less than a hit.
 	if config.Overload.ShouldRefuse(h.connection.GetRaw(), h.idleSince, c.exchange.ReceivedAt) {
 		if operation, _ := findOperation(request); operation == HeadObject || operation == GetObject {
@@ -217,6 +222,7 @@ func (h *handler) runCall(c *call) (err error) {
 	if definition.scope == scopePrefix {
 		path += object.Path(request.Query.Get("prefix"))
 	}
+	c.path = path
 	if err := c.authorize(definition, path); err != nil {
 		return err
 	}

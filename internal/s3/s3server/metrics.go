@@ -1,43 +1,66 @@
 package s3server
 
 import (
-	"math/bits"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/loxbridge/ringcache/internal/usage"
 )
 
-const (
-	// statisticsShardCount keeps requests on different cores from writing to one cache line.
-	statisticsShardCount = 32
-	// Latency bucket i counts the requests below 2^(firstBucketExponent+i) ns: 33 µs to 69 s. The last has the rest.
-	firstBucketExponent = 15
-	latencyBucketCount  = 23
-)
+// statisticsShardCount keeps requests on different cores from writing to one cache line.
+const statisticsShardCount = 32
 
 // statusClasses are indexed by HTTP status / 100. Status 0 is a response that was dropped or cut.
 var statusClasses = [...]string{"aborted", "1xx", "2xx", "3xx", "4xx", "5xx"}
 
 type operationStatistics struct {
-	totalNanoseconds, receivedBytes, sentBytes atomic.Uint64
-	statusCounts                               [len(statusClasses)]atomic.Uint64
-	latencyCounts                              [latencyBucketCount]atomic.Uint64
+	receivedBytes, sentBytes atomic.Uint64
+	statusCounts             [len(statusClasses)]atomic.Uint64
+	latencies                usage.Histogram
 }
 
 type statistics [OperationCount]operationStatistics
 
 func (s *statistics) record(c *call, duration time.Duration) {
 	operation := &s[c.operation]
-	operation.totalNanoseconds.Add(uint64(duration))
 	operation.statusCounts[min(c.status/100, len(statusClasses)-1)].Add(1)
-	operation.latencyCounts[min(bits.Len64(uint64(duration)>>firstBucketExponent), latencyBucketCount-1)].Add(1)
+	operation.latencies.Record(duration, 1)
 	if c.receivedSize > 0 {
 		operation.receivedBytes.Add(uint64(c.receivedSize))
 	}
 	if c.sentSize > 0 {
 		operation.sentBytes.Add(uint64(c.sentSize))
 	}
+}
+
+// recordUsage counts c under its access key and its top-level prefix.
+func (c *call) recordUsage(duration time.Duration) {
+	request := usage.Request{
+		Interface: "s3", Client: c.connectionInfo.host, KeyID: usage.UnauthenticatedName, Operation: c.operation.String(),
+		Path: c.path, Status: c.status, Duration: duration,
+	}
+	if c.identity.Key != nil {
+		request.KeyID = c.identity.Key.ID
+	}
+	switch isSuccess := c.status/100 == 2; {
+	case c.operation == GetObject && (isSuccess || c.status == 0):
+		request.SentBytes = c.sentSize
+	case isSuccess && (c.operation == PutObject || c.operation == UploadPart):
+		request.ReceivedBytes = c.receivedSize
+	}
+	c.server.config.Usage.Record(&request)
+}
+
+// GetLatencies returns the durations of the requests of the selected operations.
+func (s *Server) GetLatencies(selected ...Operation) (latencies usage.Latencies) {
+	for i := range s.shards {
+		for _, operation := range selected {
+			latencies.Add(s.shards[i][operation].latencies.GetLatencies())
+		}
+	}
+	return latencies
 }
 
 func describeMetric(name, help string, labels ...string) *prometheus.Desc {
@@ -73,32 +96,23 @@ func (s *Server) Collect(metrics chan<- prometheus.Metric) {
 }
 
 func (s *Server) collectOperation(metrics chan<- prometheus.Metric, operation Operation) {
-	var nanoseconds, receivedBytes, sentBytes, requestCount uint64
+	var receivedBytes, sentBytes uint64
 	var statusCounts [len(statusClasses)]uint64
-	buckets := map[float64]uint64{}
 	for i := range s.shards {
 		shard := &s.shards[i][operation]
-		nanoseconds += shard.totalNanoseconds.Load()
 		receivedBytes += shard.receivedBytes.Load()
 		sentBytes += shard.sentBytes.Load()
 		for class := range statusCounts {
 			statusCounts[class] += shard.statusCounts[class].Load()
 		}
 	}
-	for bucket := range latencyBucketCount {
-		for i := range s.shards {
-			requestCount += s.shards[i][operation].latencyCounts[bucket].Load()
-		}
-		if bucket < latencyBucketCount-1 {
-			buckets[time.Duration(1<<(firstBucketExponent+bucket)).Seconds()] = requestCount
-		}
-	}
-	if requestCount == 0 {
+	latencies := s.GetLatencies(operation)
+	if latencies.Count() == 0 {
 		return
 	}
 	name := operation.String()
-	metrics <- prometheus.MustNewConstHistogram(durationMetric, requestCount, time.Duration(nanoseconds).Seconds(),
-		buckets, name)
+	metrics <- prometheus.MustNewConstHistogram(durationMetric, latencies.Count(), latencies.Total.Seconds(),
+		latencies.GetCumulativeBuckets(), name)
 	metrics <- prometheus.MustNewConstMetric(receivedMetric, prometheus.CounterValue, float64(receivedBytes), name)
 	metrics <- prometheus.MustNewConstMetric(sentMetric, prometheus.CounterValue, float64(sentBytes), name)
 	for class, count := range statusCounts {

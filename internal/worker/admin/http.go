@@ -14,7 +14,7 @@ import (
 )
 
 // NewHTTPServer serves /healthz, /readyz, /metrics and /debug/pprof/. It is unauthenticated, so it changes nothing and
-// shows no key or path.
+// shows no secret, and no more of a path than its top-level prefix.
 func NewHTTPServer(isReady func() bool, metrics ...prometheus.Collector) *http.Server {
 	registry := prometheus.NewRegistry()
 	cpuClasses := collectors.WithGoCollectorRuntimeMetrics(collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile("^/cpu/classes/")})

@@ -10,6 +10,9 @@ import (
 
 const servingHelp = "1 while the worker holds its leases and is not draining."
 
+var nativeDurationMetric = prometheus.NewDesc("ringcache_native_call_duration_seconds",
+	"Time from reading a native call to its result. The method Hit has the calls answered from memory.", []string{"method"}, nil)
+
 // NewStartingCollector returns the metrics of a worker that does not have its parts yet.
 func NewStartingCollector() prometheus.Collector {
 	return prometheus.NewGauge(prometheus.GaugeOpts{Name: "ringcache_serving", Help: servingHelp})
@@ -36,6 +39,7 @@ func NewKeysCollector(keys auth.KeySource) prometheus.Collector {
 
 // Describe implements prometheus.Collector.
 func (w *Worker) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- nativeDurationMetric
 	prometheus.DescribeByCollect(w, descriptions)
 }
 
@@ -50,7 +54,7 @@ func (w *Worker) Collect(metrics chan<- prometheus.Metric) {
 	if status.State == StateServing {
 		serving = 1
 	}
-	send("worker_info", "Always 1.", gauge, 1, prometheus.Labels{"id": w.ID, "version": w.Version})
+	send("worker_info", "Always 1.", gauge, 1, prometheus.Labels{"id": w.ID, "zone": w.Zone, "version": w.Version})
 	send("serving", servingHelp, gauge, serving, nil)
 	if !w.CertificateExpiry.IsZero() {
 		NewExpiryCollector(w.CertificateExpiry).Collect(metrics)
@@ -64,6 +68,9 @@ func (w *Worker) Collect(metrics chan<- prometheus.Metric) {
 		labels := prometheus.Labels{"method": method}
 		send("native_calls_total", "Native calls other than hits in memory.", counter, float64(count), labels)
 		send("native_errors_total", "Native calls that returned an error.", counter, float64(calls.Errors[method]), labels)
+	}
+	for method, latencies := range calls.Latencies {
+		metrics <- prometheus.MustNewConstHistogram(nativeDurationMetric, latencies.Count(), latencies.Total.Seconds(), latencies.GetCumulativeBuckets(), method)
 	}
 	send("native_hits_total", "Native calls answered from memory in the connection's read loop.", counter,
 		float64(calls.InlineCalls), nil)

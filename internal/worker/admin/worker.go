@@ -12,7 +12,9 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/membership"
 	"github.com/loxbridge/ringcache/internal/protocol/node"
+	"github.com/loxbridge/ringcache/internal/s3/s3server"
 	"github.com/loxbridge/ringcache/internal/store"
+	"github.com/loxbridge/ringcache/internal/usage"
 	"github.com/loxbridge/ringcache/internal/worker/datapath"
 	"github.com/loxbridge/ringcache/internal/worker/nodehost"
 )
@@ -24,9 +26,9 @@ const StateServing, StateWaiting = "serving", "waiting"
 
 // Worker answers the admin calls of one worker. It is also a prometheus.Collector of the membership and the native server.
 type Worker struct {
-	ID, Version    string
-	StalenessBound time.Duration
-	StartedAt      time.Time
+	ID, Zone, Version string
+	StalenessBound    time.Duration
+	StartedAt         time.Time
 	// CertificateExpiry is zero without TLS.
 	CertificateExpiry time.Time
 
@@ -34,6 +36,8 @@ type Worker struct {
 	Store   *store.Client
 	Reads   *datapath.Service
 	Server  *native.Server
+	S3      *s3server.Server
+	Usage   *usage.Meter
 	// Drain returns once the worker has left the ring and finished its requests. It may be called more than once.
 	Drain func(ctx context.Context) error
 	// IsDraining is set from the start of Drain.
@@ -46,6 +50,7 @@ func (w *Worker) IsReady() bool { return !w.IsDraining.Load() && w.Runtime.IsSer
 // Status describes one worker. Counts are since its start.
 type Status struct {
 	ID      string `json:"id"`
+	Zone    string `json:"zone,omitempty"`
 	Version string `json:"version"`
 	// State is joining, serving, waiting (for a lease or a takeover), draining or drained.
 	State                 string   `json:"state"`
@@ -83,6 +88,7 @@ func (w *Worker) Register() {
 	native.RegisterMethod(w.Server, statusCall, auth.Read, func(context.Context, *auth.Key, struct{}) (Status, error) {
 		return w.getStatus(), nil
 	})
+	native.RegisterMethod(w.Server, usageCall, auth.Read, w.getUsage)
 	w.Server.RegisterHolds(w.CertificateExpiry)
 	native.RegisterMethod(w.Server, pathStatusCall, auth.Read, w.getPathStatus)
 	native.RegisterMethod(w.Server, confirmStoppedCall, auth.Write, func(context.Context, *auth.Key, struct{}) (_ struct{}, err error) {
@@ -106,7 +112,7 @@ func (w *Worker) Register() {
 
 func (w *Worker) getStatus() Status {
 	status := Status{
-		ID: w.ID, Version: w.Version, UptimeSeconds: time.Since(w.StartedAt).Seconds(),
+		ID: w.ID, Zone: w.Zone, Version: w.Version, UptimeSeconds: time.Since(w.StartedAt).Seconds(),
 		StalenessBoundSeconds: w.StalenessBound.Seconds(),
 		Reads:                 w.Reads.GetStats(), Store: w.Store.Stats(),
 	}

@@ -94,20 +94,18 @@ func splitSelection(selection Selection) (parts []Selection) {
 
 func sumOverWorkers(ctx context.Context, workers *router.Router, name string, selection Selection) (total Usage, err error) {
 	for _, part := range splitSelection(selection) {
-		var usages []Usage
+		var results []usageResult
 		err := callWithRetries(ctx, workers, func(members []ring.Member) error {
-			usages = make([]Usage, len(members))
+			results = make([]usageResult, len(members))
 			return callMembers(ctx, members, func(ctx context.Context, index int, address string) (err error) {
-				usages[index], err = native.CallMethod[Usage](ctx, workers.GetRemote(address), name, part)
+				results[index], err = native.CallMethod[usageResult](ctx, workers.GetRemote(address), name, part)
 				return err
 			})
 		})
 		if err != nil {
 			return total, err
 		}
-		for _, usage := range usages {
-			total.add(usage)
-		}
+		total.add(sumResults(results))
 	}
 	return total, nil
 }

@@ -23,6 +23,7 @@ func TestPinKeepsPagesUntilTheirBlockIsPinned(t *testing.T) {
 	storetest.WaitUntil(t, "the pages are pinned", func() bool {
 		return strings.Contains(clustertest.RunCommand(t, cluster, "status", prefix), "pinned 128 KiB")
 	})
+	clustertest.RequireContains(t, clustertest.RunCommand(t, cluster, "status", prefix), "1 object (128 KiB) cached")
 	clustertest.RequireContains(t, clustertest.RunFailingCommand(t, cluster, "evict", prefix), "128 KiB are pinned")
 	clustertest.RunCommand(t, cluster, "preload", prefix)
 	clustertest.RequireContains(t, clustertest.RunFailingCommand(t, cluster, "evict", prefix), "3.0 MiB are pinned")

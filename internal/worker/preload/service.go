@@ -4,7 +4,6 @@ package preload
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -119,104 +118,4 @@ func (s *Service) serveLoad(ctx context.Context, caller *auth.Key, request loadR
 		})
 	}
 	return results, nil
-}
-
-// Selection is every object under one of Prefixes, and the objects at Paths.
-type Selection struct {
-	Prefixes, Paths []object.Path
-	// Zone makes a Usage count the blocks at the owners that a client in that zone reads from.
-	Zone string `cbor:",omitempty"`
-}
-
-// newMatcher checks that caller has access to all of selection.
-func newMatcher(caller *auth.Key, access auth.Access, selection Selection) (func(blockcache.Key) bool, error) {
-	paths := make(map[object.Path]bool, len(selection.Paths))
-	for _, path := range selection.Paths {
-		paths[path] = true
-	}
-	for _, path := range slices.Concat(selection.Prefixes, selection.Paths) {
-		if err := native.AuthorizePrefix(caller, access, path); err != nil {
-			return nil, err
-		}
-	}
-	prefixes := blockcache.NewPrefixSet(selection.Prefixes)
-	return func(key blockcache.Key) bool { return paths[key.Path] || prefixes.Matches(key.Path) }, nil
-}
-
-// Usage is the cached part of a selection. It counts each block at its owner only, whatever its version, except in CopyBytes.
-type Usage struct {
-	// ObjectCount is the number of objects whose first block is cached.
-	ObjectCount int64 `json:"objects"`
-	Bytes       int64 `json:"bytes"`
-	MemoryBytes int64 `json:"memory_bytes"`
-	DiskBytes   int64 `json:"disk_bytes"`
-	PinnedBytes int64 `json:"pinned_bytes"`
-	// CopyBytes counts the blocks at the other zones' owners.
-	CopyBytes int64 `json:"zone_copy_bytes"`
-}
-
-func (u *Usage) add(other Usage) {
-	u.ObjectCount += other.ObjectCount
-	u.Bytes += other.Bytes
-	u.MemoryBytes += other.MemoryBytes
-	u.DiskBytes += other.DiskBytes
-	u.PinnedBytes += other.PinnedBytes
-	u.CopyBytes += other.CopyBytes
-}
-
-type walkFunction func(ctx context.Context, match func(blockcache.Key) bool, visit func(blockcache.Residence)) error
-
-func (s *Service) sumUsage(
-	ctx context.Context, caller *auth.Key, access auth.Access, selection Selection, walk walkFunction,
-) (usage Usage, err error) {
-	match, err := newMatcher(caller, access, selection)
-	if err == nil {
-		err = s.walkSlot.Acquire(ctx, 1)
-	}
-	if err != nil {
-		return usage, err
-	}
-	defer s.walkSlot.Release(1)
-	hasZone := s.workers.Ring().FindZone(selection.Zone) != nil
-	err = walk(ctx, match, func(block blockcache.Residence) {
-		length, isOwner := int64(block.DataLength), s.reads.IsBlockOwner(block.Key, false)
-		isZoneOwner := isOwner || s.reads.IsBlockOwner(block.Key, true)
-		if isSmall := block.Index == 0 && length <= native.MaxUncopiedSize; hasZone && !isSmall {
-			isOwner = isZoneOwner && selection.Zone == s.workers.Zone()
-		}
-		if !isOwner {
-			if isZoneOwner {
-				usage.CopyBytes += length
-			}
-			return
-		}
-		usage.Bytes += length
-		if block.Index == 0 {
-			usage.ObjectCount++
-		}
-		if block.IsInMemory {
-			usage.MemoryBytes += length
-		}
-		if block.IsOnDisk {
-			usage.DiskBytes += length
-		}
-		if block.IsPinned {
-			usage.PinnedBytes += length
-		}
-	})
-	return usage, err
-}
-
-func (s *Service) serveUsage(ctx context.Context, caller *auth.Key, selection Selection) (Usage, error) {
-	return s.sumUsage(ctx, caller, auth.Read, selection, s.cache.Walk)
-}
-
-func (s *Service) serveEvict(ctx context.Context, caller *auth.Key, selection Selection) (Usage, error) {
-	return s.sumUsage(ctx, caller, auth.Write, selection, func(
-		ctx context.Context, match func(blockcache.Key) bool, visit func(blockcache.Residence),
-	) error {
-		s.reads.EraseStagedBytes(ctx, match)
-		_, _ = s.removeDeletedBlocks(ctx, s.selectPinned(selection)) // After a failure, they are reported as pinned.
-		return s.cache.Evict(ctx, match, visit)
-	})
 }

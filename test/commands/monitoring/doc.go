@@ -1,0 +1,2 @@
+// Package monitoring tests the usage metrics, the access log, top and the dashboard on running processes.
+package monitoring
