@@ -17,10 +17,14 @@ func (f *clientFlags) connect(ctx context.Context) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.Dial(ctx, client.Config{
-		Endpoints: settings.endpoints, AccessKeyID: settings.accessKeyID, SecretAccessKey: settings.secret, TLS: settings.tls,
-		Strict: settings.isStrict, Zone: settings.zone,
-	})
+	return client.Dial(ctx, settings.getClientConfig())
+}
+
+func (s clientSettings) getClientConfig() client.Config {
+	return client.Config{
+		Endpoints: s.endpoints, AccessKeyID: s.accessKeyID, SecretAccessKey: s.secret, Role: s.role, GetToken: s.getToken, TLS: s.tls,
+		Strict: s.isStrict, Zone: s.zone,
+	}
 }
 
 // runWithClient adds the client flags to command, and makes it call run with a connected client.
@@ -59,7 +63,11 @@ func parseRemotePaths(arguments []string) ([]object.Path, error) {
 }
 
 func (s clientSettings) getDialConfig() rpc.DialConfig {
-	return rpc.DialConfig{KeyID: s.accessKeyID, Secret: s.secret, TLS: s.tls}
+	dial := rpc.DialConfig{KeyID: s.accessKeyID, Secret: s.secret, TLS: s.tls}
+	if s.role != "" {
+		dial.Session = rpc.NewSession(s.role, s.getToken)
+	}
+	return dial
 }
 
 // dialRouter connects below the public client. A readAheadBytes of 0 selects the default.

@@ -27,9 +27,12 @@ type clientFlags struct {
 type clientSettings struct {
 	endpoints           []string
 	accessKeyID, secret string
-	tls                 *tls.Config // nil for plain TCP
-	isStrict            bool
-	zone                string
+	// role is empty unless the client has a token in place of an access key.
+	role     string
+	getToken func() (string, error)
+	tls      *tls.Config // nil for plain TCP
+	isStrict bool
+	zone     string
 }
 
 func addClientFlags(command *cobra.Command) *clientFlags {
@@ -50,15 +53,21 @@ func addReaderFlags(command *cobra.Command) *clientFlags {
 	return f
 }
 
-func (f *clientFlags) loadSettings(ctx context.Context) (settings clientSettings, err error) {
+func (f *clientFlags) loadSettings(ctx context.Context) (clientSettings, error) {
+	settings, err := f.loadClusterSettings()
+	if settings.role, settings.getToken = auth.LookupWebIdentity(); err == nil && settings.role == "" {
+		settings.accessKeyID, settings.secret, err = config.LoadCredentials(ctx)
+	}
+	return settings, err
+}
+
+// loadClusterSettings is loadSettings without the credentials.
+func (f *clientFlags) loadClusterSettings() (settings clientSettings, err error) {
 	settings.isStrict, settings.zone = f.isStrict, strings.TrimSpace(f.zone)
 	settings.endpoints = strings.Fields(strings.Join(f.endpoints, " "))
 	if len(settings.endpoints) == 0 {
 		return settings, errors.New("--endpoints is not set: name a worker in it or in RINGCACHE_ENDPOINTS, " +
 			"or source the cluster.env that `ringcache up` wrote")
-	}
-	if settings.accessKeyID, settings.secret, err = config.LoadCredentials(ctx); err != nil {
-		return settings, err
 	}
 	settings.tls, err = f.loadTLS()
 	return settings, err

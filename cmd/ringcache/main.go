@@ -48,7 +48,7 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newUpCommand(), newWorkerCommand(), newGatewayCommand(), newEmulatorCommand(), newSidecarCommand(),
-		newMountCommand(), newMountWriteBackCommand(),
+		newMountCommand(), newMountWriteBackCommand(), newCSICommand(),
 		newLsCommand(), newStatCommand(), newCatCommand(), newCpCommand(), newRmCommand(), newTrashCommand(), newSyncCommand(),
 		newPreloadCommand(), newPinCommand(), newUnpinCommand(), newEvictCommand(), newPolicyCommand(),
 		newStatusCommand(), newTopCommand(), newDrainCommand(), newConfirmStoppedCommand(), newBenchCommand(), newVerifyCommand(), newVersionCommand(),

@@ -44,11 +44,9 @@ func newMountCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		c, err := client.Dial(command.Context(), client.Config{
-			Endpoints: settings.endpoints, AccessKeyID: settings.accessKeyID, SecretAccessKey: settings.secret, TLS: settings.tls,
-			Strict: settings.isStrict, Zone: settings.zone,
-			RetryTimeout: max(mount.Timeout, 0), // Serve reports a negative one by the flag's name.
-		})
+		clientConfig := settings.getClientConfig()
+		clientConfig.RetryTimeout = max(mount.Timeout, 0) // Serve reports a negative one by the flag's name.
+		c, err := client.Dial(command.Context(), clientConfig)
 		if err != nil {
 			return err
 		}

@@ -21,10 +21,9 @@ func newSidecarCommand() *cobra.Command {
 	}
 	flags := addReaderFlags(command)
 	command.RunE = func(*cobra.Command, []string) error {
-		socket, err := net.FileConn(os.Stdin)
-		control, isUnixSocket := socket.(*net.UnixConn)
-		if !isUnixSocket {
-			return errors.Join(errors.New("standard input is not a Unix socket"), err)
+		control, err := openInputSocket()
+		if err != nil {
+			return err
 		}
 		// Terminals and job schedulers signal every process of a job, whose handler may still write a checkpoint.
 		signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
@@ -32,4 +31,12 @@ func newSidecarCommand() *cobra.Command {
 		return sidecar.Serve(control, flags.connect)
 	}
 	return command
+}
+
+func openInputSocket() (*net.UnixConn, error) {
+	socket, err := net.FileConn(os.Stdin)
+	if connection, isUnixSocket := socket.(*net.UnixConn); isUnixSocket {
+		return connection, nil
+	}
+	return nil, errors.Join(errors.New("standard input is not a Unix socket"), err)
 }

@@ -15,5 +15,8 @@ func readDeviceNumber(path string) (uint64, error) {
 	return unix.Mkdev(status.Dev_major, status.Dev_minor), nil
 }
 
+// ReadDeviceNumber is readDeviceNumber, for callers that bind a mount elsewhere.
+func ReadDeviceNumber(path string) (uint64, error) { return readDeviceNumber(path) }
+
 // openPathOnly returns a reference to path. Like readDeviceNumber, it sends no request.
 func openPathOnly(path string) (*os.File, error) { return os.OpenFile(path, unix.O_PATH, 0) }

@@ -1,0 +1,191 @@
+//go:build fuse
+
+package kubernetes
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	spec "github.com/container-storage-interface/spec/lib/go/csi"
+	"github.com/go-jose/go-jose/v4/jwt"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/must"
+	"github.com/loxbridge/ringcache/internal/testkit/oidctest"
+	"github.com/loxbridge/ringcache/internal/testkit/storetest"
+	"github.com/loxbridge/ringcache/internal/tools/localcluster"
+)
+
+const operatorSecret = "the-secret-of-the-operator"
+
+// fixture is a cluster with TLS, the key "operator" and the role "team".
+type fixture struct {
+	cluster        *localcluster.Cluster
+	flags          []string
+	issuer         *oidctest.Issuer
+	keys, keysPath string
+}
+
+func TestCSI(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("namespaces and bind mounts need root")
+	}
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
+	f := &fixture{issuer: oidctest.Start(t)}
+	f.keys = fmt.Sprintf("[[key]]\nid = 'operator'\nsecret = %q\nread-write = ['*']\n%sread-write = ['s3://sample/team/']\n",
+		operatorSecret, f.issuer.FormatRole("team"))
+	f.keysPath = clustertest.WriteTemporaryFile(t, []byte(f.keys))
+	authorityPath, arguments := clustertest.WriteCertificates(t)
+	f.cluster = clustertest.Start(t, localcluster.Options{
+		WorkerCount: 1, EmulatorArguments: clustertest.FastStoreArguments, WorkerArguments: append(arguments, "--keys-file="+f.keysPath),
+	})
+	f.flags = []string{"--endpoints=" + f.cluster.Workers[0].NativeAddress, "--tls-ca=" + authorityPath}
+	t.Run("Sanity", f.testSanity)
+	t.Run("MountOutlastsThePlugin", f.testMountOutlastsThePlugin)
+	t.Run("KilledWriterKeepsThePreviousVersion", f.testKilledWriterKeepsThePreviousVersion)
+	t.Run("WritesNeedTheHostsPIDNamespace", f.testWritesNeedTheHostsPIDNamespace)
+	t.Run("DeadMountStaysUntilItIsReplaced", f.testDeadMountStaysUntilItIsReplaced)
+	t.Run("RefusedVolumeLeavesNothing", f.testRefusedVolumeLeavesNothing)
+	t.Run("RoleUsesTheLatestToken", f.testRoleUsesTheLatestToken)
+}
+
+func (f *fixture) dialStore(t *testing.T) storetest.Session {
+	return storetest.Session{T: t, Backend: storetest.Dial(t, f.cluster.StoreEndpoint, f.cluster.AccessKeyID, f.cluster.Secret), Bucket: f.cluster.Bucket}
+}
+
+func (f *fixture) testMountOutlastsThePlugin(t *testing.T) {
+	n := startNode(t, f.flags, hostPIDFlags)
+	request := n.newRequest("restart", map[string]string{"path": "s3://sample/restart"})
+	n.publish(request)
+	p := n.startPod(request)
+	p.expectOutput(`cd "$DATA" && exec 3>log && echo before >&3 && echo ok`, "ok")
+	killContainer(n.plugin)
+	p.expectOutput(`echo during >&3 && setpriv --reuid=1000 sh -c 'echo unprivileged >other && cat other'`, "unprivileged")
+	n.startPlugin()
+	n.publish(request)
+	p.expectOutput(`echo after >&3 && exec 3>&- && echo ok`, "ok")
+	f.dialStore(t).ExpectContent("restart/log", "before\nduring\nafter\n")
+	if count := strings.Count(n.readLog(), "msg=mounted"); count != 1 {
+		t.Errorf("the volume was mounted %d times, expected once", count)
+	}
+	request.Readonly = true
+	if _, err := n.NodePublishVolume(t.Context(), request); status.Code(err) != codes.AlreadyExists {
+		t.Errorf("other settings for the target got %v, expected AlreadyExists", err)
+	}
+	killContainer(p.shell)
+	n.unpublish(request)
+}
+
+func (f *fixture) testKilledWriterKeepsThePreviousVersion(t *testing.T) {
+	f.dialStore(t).Put("killed/checkpoint", "previous")
+	n := startNode(t, f.flags, hostPIDFlags)
+	request := n.newRequest("killed", map[string]string{"path": "s3://sample/killed/"})
+	n.publish(request)
+	p := n.startPod(request)
+	// tee has written one line to the file once it has printed the next.
+	p.expectOutput(`mkfifo "$DATA.in" "$DATA.out" && { tee "$DATA/checkpoint" <"$DATA.in" >"$DATA.out" & } && exec 3>"$DATA.in" 4<"$DATA.out"`, "")
+	p.expectOutput(`for line in first second; do echo $line >&3; read -r echoed <&4; done; echo "$echoed"`, "second")
+	killContainer(p.shell)
+	n.unpublish(request)
+	f.dialStore(t).ExpectContent("killed/checkpoint", "previous")
+}
+
+func (f *fixture) testWritesNeedTheHostsPIDNamespace(t *testing.T) {
+	f.dialStore(t).Put("isolated/file", "content")
+	n := startNode(t, f.flags, containerFlags)
+	request := n.newRequest("isolated", map[string]string{"path": "s3://sample/isolated/"})
+	if _, err := n.NodePublishVolume(t.Context(), request); status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), "hostPID") {
+		t.Errorf("a writable volume got %v, expected FailedPrecondition and the remedy", err)
+	}
+	request.Readonly = true
+	n.publish(request)
+	p := n.startPod(request)
+	p.expectOutput(`cat "$DATA/file"`, "content")
+	p.expectOutput(`touch "$DATA/new"`, "Read-only file system")
+	killContainer(p.shell)
+	n.unpublish(request)
+}
+
+func (f *fixture) testDeadMountStaysUntilItIsReplaced(t *testing.T) {
+	f.dialStore(t).Put("dead/file", "content")
+	n := startNode(t, f.flags, hostPIDFlags)
+	request := n.newRequest("dead", map[string]string{"path": "s3://sample/dead/"})
+	n.publish(request)
+	p := n.startPod(request)
+	killMountProcess := func() {
+		clustertest.RequireNoError(t, syscall.Kill(listChildren(n.mounter)[0], syscall.SIGKILL))
+		storetest.WaitUntil(t, "the process has ended", func() bool { return len(listChildren(n.mounter)) == 0 })
+	}
+	stopMounter := func() {
+		clustertest.RequireNoError(t, n.mounter.Process.Signal(syscall.SIGTERM))
+		clustertest.RequireNoError(t, n.mounter.Wait())
+		n.startMounter(hostPIDFlags)
+	}
+	for _, endMount := range []func(){killMountProcess, stopMounter} {
+		endMount()
+		denied := n.newRequest("dead", request.VolumeContext)
+		denied.Secrets["AWS_SECRET_ACCESS_KEY"] = "wrong"
+		if _, err := n.NodePublishVolume(t.Context(), denied); status.Code(err) != codes.PermissionDenied {
+			t.Errorf("a wrong secret got %v, expected PermissionDenied", err)
+		}
+		p.expectOutput(`touch "$DATA/lost"`, "not connected")
+		p.expectOutput(`touch "$TARGET/lost"`, "not connected") // as a container that starts now would
+		n.publish(request)
+		p.expectOutput(`cat "$DATA/file"`, "content")
+	}
+	killMountProcess()
+	killContainer(p.shell)
+	n.unpublish(request)
+}
+
+func (f *fixture) testRefusedVolumeLeavesNothing(t *testing.T) {
+	n := startNode(t, f.flags, hostPIDFlags)
+	checkCode := func(name string, request *spec.NodePublishVolumeRequest, token string, expected codes.Code) {
+		setToken(request, token)
+		if _, err := n.NodePublishVolume(t.Context(), request); status.Code(err) != expected || strings.Contains(err.Error()+n.readLog(), token) {
+			t.Errorf("%s: got %v, expected %s, and the token in no message", name, err, expected)
+		}
+		n.checkIsClean()
+	}
+	for name, refused := range f.issuer.SignRefusedTokens() {
+		checkCode(name, n.newRequest("refused", map[string]string{"path": "s3://sample/team/", "role": "team"}), refused.Token, codes.PermissionDenied)
+	}
+	token := f.issuer.SignToken()
+	checkCode("another prefix", n.newRequest("refused", map[string]string{"path": "s3://sample/", "role": "team"}), token, codes.PermissionDenied)
+	checkCode("a flag", n.newRequest("refused", map[string]string{"path": "s3://sample/", "spool-dir": "/"}), token, codes.InvalidArgument)
+}
+
+func (f *fixture) testRoleUsesTheLatestToken(t *testing.T) {
+	n := startNode(t, f.flags, hostPIDFlags)
+	request, keyRequest := n.newRequest("role", map[string]string{"path": "s3://sample/team/", "role": "team"}), n.newRequest("key", map[string]string{"path": "s3://sample/"})
+	tokens := []string{f.issuer.SignToken(), f.issuer.SignToken(func(c *jwt.Claims) { c.Subject = "system:serviceaccount:next:trainer" })}
+	setToken(request, tokens[0])
+	n.publish(request)
+	n.publish(keyRequest)
+	p := n.startPod(request)
+	p.expectOutput(`echo first >"$DATA/file" && echo ok`, "ok")
+	setToken(request, tokens[1])
+	n.publish(request)
+	// This revokes the mount's key, and only the second token gets another.
+	clustertest.RequireNoError(t, os.WriteFile(f.keysPath, []byte(strings.Replace(f.keys, ":team:", ":next:", 1)), 0o600))
+	clustertest.WaitForLog(t, f.cluster.Workers[0].Process, "reloaded --keys-file")
+	p.expectOutput(`echo second >>"$DATA/file" && echo ok`, "ok")
+	f.dialStore(t).ExpectContent("team/file", "first\nsecond\n")
+
+	visible := n.readLog()
+	for _, child := range listChildren(n.mounter) {
+		visible += string(must.Get(os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", child)))) + string(must.Get(os.ReadFile(fmt.Sprintf("/proc/%d/environ", child))))
+	}
+	for _, secret := range append(tokens, operatorSecret) {
+		if strings.Contains(visible, secret) || strings.Count(visible, "mount-process") != 2 {
+			t.Errorf("expected two mount processes, and %q in no log, argument or variable:\n%s", secret, visible)
+		}
+	}
+}
