@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [long, versitygw, minio, realclients, fuse, allclients, peers, tables]
+  build-tags: [long, versitygw, minio, realclients, fuse, allclients, peers, tables, kubernetes]
 linters:
   default: none
   enable: [errcheck, errorlint, govet, ineffassign, misspell, staticcheck, unconvert, unused]

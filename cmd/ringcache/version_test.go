@@ -8,7 +8,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 )
 
-func TestVersionIsThatOfThePythonPackage(t *testing.T) {
+func TestVersionIsThatOfThePythonPackageAndTheChart(t *testing.T) {
 	content, err := os.ReadFile("../../python/pyproject.toml")
 	requireNoError(t, err)
 	var settings struct{ Project struct{ Version string } }
@@ -19,4 +19,7 @@ func TestVersionIsThatOfThePythonPackage(t *testing.T) {
 	command.SetOut(&output)
 	requireNoError(t, command.ExecuteContext(t.Context()))
 	requireContains(t, output.String(), "ringcache "+settings.Project.Version+" (")
+	chart, err := os.ReadFile("../../deploy/helm/Chart.yaml")
+	requireNoError(t, err)
+	requireContains(t, string(chart), "appVersion: "+releaseVersion+"\n")
 }

@@ -3,6 +3,7 @@ package oidc
 
 import (
 	"context"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -122,8 +123,10 @@ func (i *Issuer) refreshKeys() (any, error) {
 	time.Sleep(minFetchInterval - time.Since(i.lastFetchAt))
 	i.lastFetchAt = time.Now()
 	keys, err := i.config.fetchKeys()
-	if err == nil {
-		i.keys.Store(&keySet{keys, i.lastFetchAt})
+	if err != nil {
+		slog.Warn("cannot fetch an issuer's keys, so the previous ones stay in use", "issuer", i.config.Name, "error", err)
+		return nil, err
 	}
-	return nil, err
+	i.keys.Store(&keySet{keys, i.lastFetchAt})
+	return nil, nil
 }
