@@ -8,7 +8,7 @@ import (
 // maxReadSize keeps the bytes of a read in the CPU cache until their checksums are computed.
 const maxReadSize = 256 << 10
 
-// Buffer receives a block. A large one is a slot of the arena, which the memory tier adopts and from which the disk tier
+// Buffer receives a block. A large one is an extent of the arena, which the memory tier adopts and from which the disk tier
 // writes, so that the block is neither zeroed nor copied.
 type Buffer struct {
 	cache *Cache
@@ -83,6 +83,9 @@ func (c *Cache) allocateDetached(size int) *segment {
 	}
 	s := &segment{tier: c.memory, slot: slot, length: size}
 	s.referenceCount.Store(1)
-	c.slotPool.createDetached(s)
+	if c.slotPool.createDetached(s) != nil {
+		c.memory.freeSlot(slot)
+		return nil
+	}
 	return s
 }

@@ -65,7 +65,7 @@ func TestBufferOutlivesEvictionAndReturnsItsMemory(t *testing.T) {
 	for range bufferCount {
 		cache.SetMemoryLimit(limit)
 	}
-	if stats := cache.GetStats(); peakBytes < limit || stats.BufferBytes != 0 || len(cache.slotPool.spareSlots) != 0 || stats.Memory.UsedBytes > limit {
+	if stats := cache.GetStats(); peakBytes < limit || stats.BufferBytes != 0 || len(cache.slotPool.spares) != 0 || stats.Memory.UsedBytes > limit {
 		t.Errorf("buffers took %d bytes, and then stats = %+v, expected at least %d and then none", peakBytes, stats, limit)
 	}
 }

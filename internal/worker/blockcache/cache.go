@@ -88,7 +88,7 @@ func Open(config Config) (*Cache, error) {
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.pinnedPrefixes.Store(new(NewPrefixSet(config.PinnedPrefixes)))
 	c.memory = newTier(memory, config.MemoryLimit, memorySegmentCapacity, memorySegmentCapacity/4)
-	c.memory.getExternalBytes = func() int64 { return c.getIndexBytes() + int64(memory.spareLimit)*memorySegmentCapacity }
+	c.memory.getExternalBytes = func() int64 { return c.getIndexBytes() + memory.getReservedBytes() }
 	c.hugeBuffers = newHugeBufferPool(config.MemoryLimit / 4)
 	c.lowestTiers = []*tier{c.memory}
 	if config.DiskLimit > 0 && len(config.Directories) > 0 {

@@ -7,8 +7,8 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -16,22 +16,35 @@ import (
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 )
 
+func countResidentBytes(t *testing.T, cache *Cache) (byteCount int64) {
+	memory := cache.arena.bytes
+	pages := make([]byte, len(memory)/pageSize)
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&memory[0])), uintptr(len(memory)), uintptr(unsafe.Pointer(&pages[0]))); errno != 0 {
+		t.Fatal(errno)
+	}
+	for _, flags := range pages {
+		byteCount += int64(flags&1) * int64(pageSize)
+	}
+	return byteCount
+}
+
 func TestLowerLimitReturnsPagesToTheKernel(t *testing.T) {
-	cache := openCache(t, Config{MemoryLimit: 64 * mebibyte})
-	putBlocks(cache, "small", 20000, 4096)
-	for _, limit := range []int64{64 * mebibyte, 16 * mebibyte} {
-		cache.SetMemoryLimit(limit)
-		status, err := cache.arena.file.Stat()
-		if err != nil {
-			t.Fatal(err)
-		}
-		if resident := status.Sys().(*syscall.Stat_t).Blocks * 512; resident > limit || resident < limit*3/4 {
-			t.Errorf("%d bytes are resident under a limit of %d", resident, limit)
+	for _, configuredLimit := range []int64{64 * mebibyte, minHugePageLimit} {
+		for _, size := range []int{4096, 250_000, 600_000, mebibyte} {
+			cache := openCache(t, Config{MemoryLimit: configuredLimit})
+			cache.SetMemoryLimit(64 * mebibyte)
+			putBlocks(cache, "files", 72*mebibyte/size, size)
+			for _, limit := range []int64{64 * mebibyte, 40 * mebibyte} {
+				cache.SetMemoryLimit(limit)
+				if resident := countResidentBytes(t, cache); resident > limit || resident < limit*3/4 {
+					t.Errorf("blocks of %d bytes: %d bytes are resident under a limit of %d (configured: %d)", size, resident, limit, configuredLimit)
+				}
+			}
 		}
 	}
 }
 
-func TestBytesInASocketOutliveTheReuseOfTheirSlot(t *testing.T) {
+func TestBytesInASocketOutliveTheReuseOfTheirExtent(t *testing.T) {
 	const sentLength = 128 * kibibyte
 	expectNoError := func(err error) {
 		t.Helper()
@@ -65,7 +78,7 @@ func TestBytesInASocketOutliveTheReuseOfTheirSlot(t *testing.T) {
 	expectNoError(cache.Evict(t.Context(), func(Key) bool { return true }, func(Residence) {}))
 	putBlocks(cache, "other", 1, mebibyte)
 	if dataset.Verify(hit.Data[4096:], getSeed(key, version), 4096) == nil {
-		t.Fatal("the slot was not reused")
+		t.Fatal("the extent was neither reused nor discarded")
 	}
 
 	received := make([]byte, len("head")+sentLength)

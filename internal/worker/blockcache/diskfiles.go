@@ -75,6 +75,8 @@ func openDataFile(s *segment, flags int) error {
 	return err
 }
 
+func (d *diskMedium) closeSegment(*segment) {}
+
 func (d *diskMedium) destroySegment(s *segment) {
 	s.file.Close()
 	removeSegmentFiles(s.name)

@@ -10,63 +10,122 @@ import (
 // memorySegmentCapacity is a multiple of the page size on every platform.
 const memorySegmentCapacity = MaxBlockSize + 64<<10
 
-// zeroCopyThreshold is how many bytes of a segment are copied to sockets before the rest are sent by reference. That
-// rules out the reuse of its pages, which is worth about as much as those copies.
-const zeroCopyThreshold = 4 * MaxBlockSize
-
-// memoryMedium keeps segments outside the Go heap, each at a fixed offset of one sparse arena.
+// memoryMedium keeps segments outside the Go heap, each in an extent of one arena.
 type memoryMedium struct {
 	arena *arena
-	// sentBytes counts, for each slot, the bytes of large writes to sockets since the segment was created.
-	sentBytes []atomic.Int64
+	// offsets has the offset of each slot's extent, so that a prefetch need not wait for the segment.
+	offsets []atomic.Int64
 
-	// spareSlots are up to spareLimit free slots that still have the pages of a full block, oldest first. Reusing pages
-	// costs a tenth of returning them to the kernel and faulting new ones in.
+	// spares are up to spareLimit free extents that still have their pages, oldest first. Reusing pages costs a tenth of
+	// returning them to the kernel and faulting new ones in.
 	mu         sync.Mutex
-	spareSlots []uint32
+	spares     []extent
 	spareLimit int
-	// detachedCount is the number of segments outside the tier. Up to its recent maximum, bufferCount, their slots stay
+	// detachedCount is the number of segments outside the tier. Up to its recent maximum, bufferCount, their extents stay
 	// spare too.
 	detachedCount, bufferCount int
 }
 
-// newMemoryMedium keeps spare slots in at most 1/128 of limit.
+// newMemoryMedium keeps spare extents in at most 1/128 of limit.
 func newMemoryMedium(limit int64) (m *memoryMedium, err error) {
 	slotCount := countSlots(limit, memorySegmentCapacity)
-	m = &memoryMedium{sentBytes: make([]atomic.Int64, slotCount), spareLimit: int(min(limit/128/memorySegmentCapacity, 16))}
-	m.arena, err = newArena(slotCount*memorySegmentCapacity, func(offset, length int) bool {
-		return m.sentBytes[offset/memorySegmentCapacity].Add(int64(length)) > zeroCopyThreshold
-	})
+	m = &memoryMedium{offsets: make([]atomic.Int64, slotCount), spareLimit: int(min(limit/128/memorySegmentCapacity, 64))}
+	m.arena, err = newArena(limit, slotCount+m.spareLimit)
 	return m, err
 }
 
+func (m *memoryMedium) hasHugePages() bool { return m.arena.getDenseSize() > 0 }
+
+// getReservedBytes bounds the pages without a record: those of spares, of open segments and of the last huge page.
+func (m *memoryMedium) getReservedBytes() int64 {
+	if m.hasHugePages() {
+		return int64(m.spareLimit+int(streamCount))*memorySegmentCapacity + hugePageSize
+	}
+	return int64(m.spareLimit) * memorySegmentCapacity
+}
+
 func (m *memoryMedium) createSegment(s *segment, firstRecordSize int) error {
-	m.mapSegment(s, firstRecordSize)
+	if firstRecordSize > s.tier.largeRecordSize {
+		return m.mapSegment(s, firstRecordSize, false)
+	}
+	err := m.mapSegment(s, memorySegmentCapacity, false)
+	if err == nil && !m.hasHugePages() {
+		m.arena.truncate(&s.extent, 0)
+		s.extent.residentSize = memorySegmentCapacity
+	}
+	return err
+}
+
+// closeSegment frees the pages that no record will take.
+func (m *memoryMedium) closeSegment(s *segment) {
+	if s.extent.residentSize-s.length > segmentOverhead {
+		m.arena.truncate(&s.extent, alignTo(s.length, pageSize))
+	}
+}
+
+func (m *memoryMedium) mapSegment(s *segment, size int, shouldPopulate bool) error {
+	var ok bool
+	if s.extent, ok = m.acquireExtent(size, shouldPopulate); !ok {
+		return errNoSpace
+	}
+	s.memory = m.arena.getBytes(s.extent)
+	m.offsets[s.slot].Store(int64(s.extent.offset))
 	return nil
 }
 
-// mapSegment reports whether s has the pages of a full block.
-func (m *memoryMedium) mapSegment(s *segment, firstRecordSize int) (hasPages bool) {
-	s.memory = m.arena.bytes[int(s.slot)*memorySegmentCapacity:][:memorySegmentCapacity]
+// acquireExtent returns an extent that has no pages after size bytes.
+func (m *memoryMedium) acquireExtent(size int, shouldPopulate bool) (e extent, ok bool) {
+	size = alignTo(size, pageSize)
+	populatedSize := 0
+	if e, ok = m.takeSpare(size); ok {
+		m.arena.truncate(&e, size)
+		populatedSize = e.residentSize
+	} else if e, ok = m.arena.allocate(size); !ok {
+		return e, false
+	}
+	if e.residentSize = size; shouldPopulate && populatedSize < size {
+		populatePages(m.arena.getBytes(e)[populatedSize:size])
+	}
+	return e, true
+}
+
+// takeSpare returns the spare with room for size bytes whose resident size is the nearest.
+func (m *memoryMedium) takeSpare(size int) (selected extent, ok bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	position := slices.Index(m.spareSlots, s.slot)
-	if position < 0 {
-		return false
+	best, bestDistance := -1, memorySegmentCapacity+1
+	for index := len(m.spares) - 1; index >= 0 && bestDistance > 0; index-- {
+		spare := m.spares[index]
+		if distance := max(spare.residentSize-size, size-spare.residentSize); spare.size >= size && distance < bestDistance {
+			best, bestDistance = index, distance
+		}
 	}
-	m.spareSlots = slices.Delete(m.spareSlots, position, position+1)
-	if firstRecordSize < MaxBlockSize {
-		m.discardSlot(s.slot)
+	if best < 0 {
+		return extent{}, false
 	}
-	return firstRecordSize >= MaxBlockSize
+	selected = m.spares[best]
+	m.spares = slices.Delete(m.spares, best, best+1)
+	return selected, true
+}
+
+func (m *memoryMedium) releaseExtent(e extent) {
+	if m.arena.resetSendCounts(e) {
+		m.arena.free(e)
+		return
+	}
+	m.mu.Lock()
+	m.spares = append(m.spares, e)
+	m.mu.Unlock()
+	m.trimSpares()
 }
 
 // createDetached is createSegment for a segment outside the tier, whose length is set.
-func (m *memoryMedium) createDetached(s *segment) {
-	if !m.mapSegment(s, s.length) {
-		populatePages(s.memory[:s.length])
+func (m *memoryMedium) createDetached(s *segment) error {
+	err := m.mapSegment(s, s.length, true)
+	if err == nil {
+		m.setDetached(s, true)
 	}
-	m.setDetached(s, true)
+	return err
 }
 
 func (m *memoryMedium) setDetached(s *segment, isDetached bool) {
@@ -95,15 +154,19 @@ func (m *memoryMedium) getBufferBytes() int64 {
 // decayBuffers returns the pages of some idle buffers to the kernel.
 func (m *memoryMedium) decayBuffers() {
 	m.mu.Lock()
-	defer m.mu.Unlock()
 	m.bufferCount = max(m.bufferCount*15/16, m.detachedCount)
-	m.trimSparesLocked()
+	m.mu.Unlock()
+	m.trimSpares()
 }
 
-func (m *memoryMedium) trimSparesLocked() {
-	for len(m.spareSlots) > m.spareLimit+m.bufferCount-m.detachedCount {
-		m.discardSlot(m.spareSlots[0])
-		m.spareSlots = slices.Delete(m.spareSlots, 0, 1)
+func (m *memoryMedium) trimSpares() {
+	m.mu.Lock()
+	excessCount := max(len(m.spares)-(m.spareLimit+m.bufferCount-m.detachedCount), 0)
+	excess := slices.Clone(m.spares[:excessCount])
+	m.spares = slices.Delete(m.spares, 0, excessCount)
+	m.mu.Unlock()
+	for _, e := range excess {
+		m.arena.free(e)
 	}
 }
 
@@ -149,19 +212,7 @@ func (m *memoryMedium) removeRecord(*segment, Key, entry) {}
 
 func (m *memoryMedium) destroySegment(s *segment) {
 	m.setDetached(s, false)
-	isSentByReference := m.sentBytes[s.slot].Swap(0) > zeroCopyThreshold
-	if isSentByReference || s.length < MaxBlockSize || s.length > MaxBlockSize+segmentOverhead/2 {
-		m.discardSlot(s.slot)
-		return
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.spareSlots = append(m.spareSlots, s.slot)
-	m.trimSparesLocked()
-}
-
-func (m *memoryMedium) discardSlot(slot uint32) {
-	m.arena.discard(int(slot)*memorySegmentCapacity, memorySegmentCapacity)
+	m.releaseExtent(s.extent)
 }
 
 func (m *memoryMedium) getRecordOverhead(record) int64 { return indexEntryMemory }

@@ -35,7 +35,7 @@ func (c *Cache) PrefetchRecord(pathHash uint64) {
 		return
 	}
 	cpucache.PrefetchValue(c.memory.slots[e.slot].Load())
-	start := int(e.slot)*memorySegmentCapacity + int(e.offset)
+	start := int(c.slotPool.offsets[e.slot].Load()) + int(e.offset)
 	cpucache.Prefetch(unsafe.Pointer(&c.arena.bytes[start]), min(int(e.size), maxPrefetchedBytes))
 	// The hardware prefetcher stops at the end of a page, and the next page costs another TLB miss.
 	if skipped := pageSize - start%pageSize; skipped < int(e.size) {

@@ -26,8 +26,9 @@ type segment struct {
 	tier   *tier
 	slot   uint32
 	stream stream
-	// memory is set in the memory tier. file and name are set in the disk tier.
+	// memory and extent are set in the memory tier. file and name are set in the disk tier.
 	memory []byte
+	extent extent
 	// isDetached is guarded by memoryMedium.mu.
 	isDetached bool
 	file       segmentFile
@@ -171,7 +172,10 @@ func (t *tier) getStoredSize(recordSize int) int {
 }
 
 func (t *tier) closeLocked(s *segment) {
-	t.open = slices.DeleteFunc(t.open, func(other *segment) bool { return other == s })
+	if position := slices.Index(t.open, s); position >= 0 {
+		t.open = slices.Delete(t.open, position, position+1)
+		t.medium.closeSegment(s)
+	}
 }
 
 // selectOpenLocked returns the segment for a record, or nil if it needs a new one. It closes those without room for it.
@@ -182,6 +186,7 @@ func (t *tier) selectOpenLocked(stream stream, recordSize int) (selected *segmen
 			return false
 		}
 		if s.length+t.getStoredSize(recordSize) > t.segmentCapacity {
+			t.medium.closeSegment(s)
 			return true
 		}
 		if openCount++; selected == nil || s.writerCount.Load() < selected.writerCount.Load() {

@@ -87,6 +87,8 @@ type listedRecord struct {
 // medium stores the bytes of segments.
 type medium interface {
 	createSegment(s *segment, firstRecordSize int) error
+	// closeSegment follows the last reservation in a segment that was open.
+	closeSegment(s *segment)
 	// writeRecord may run concurrently for different offsets.
 	writeRecord(s *segment, offset int, stored content) error
 	// readRecord returns a whole record with an intact header, or nil.

@@ -51,6 +51,8 @@ type flight struct {
 	// isFromStore is set once no other zone is asked for a flight with a fetch.
 	isFromStore     atomic.Bool
 	isFromOtherZone bool
+	// keepsData rules out a buffer. The readers of a contended path take data at any later time, when the cache has another version.
+	keepsData bool
 	// buffer, if not nil, owns data, which is then valid only with a reference. The flight has one until its removal.
 	buffer         *blockcache.Buffer
 	referenceCount atomic.Int32

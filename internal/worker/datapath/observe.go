@@ -257,6 +257,7 @@ func (s *Service) receiveObservedBody(
 	}
 	if first == 0 && end > 0 {
 		observed.firstBlock, observed.bodyLength = flights[0], result.Length
+		flights[0].keepsData = s.contentions[path] != nil
 	}
 	handover := observed.handover
 	err := s.startTaskLocked(func(context.Context) {

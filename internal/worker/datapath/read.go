@@ -166,8 +166,7 @@ func (r *reader) readFirstBlock(
 		return false, observed, nil
 	}
 	if observed != nil && observed.firstBlock != nil {
-		if err := observed.firstBlock.wait(ctx, r.arrivedAt); err == nil {
-			result.Data = r.serveFetched(observed.firstBlock, offset, length)
+		if result.Data, err = r.waitForData(ctx, observed.firstBlock, r.arrivedAt, offset, length); err == nil {
 			return false, observed, nil
 		}
 	}

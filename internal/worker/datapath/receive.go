@@ -31,8 +31,7 @@ func (s *Service) receiveBlock(
 	defer s.fetchMemory.Release(length)
 	block := s.newBlock(from, blockcache.Key{Path: f.key.path, Index: f.key.blockIndex}, nil)
 	var err error
-	// The readers of an observation take its first block from the flight, at any later time.
-	if isHandover || (block.Index == 0 && f.fetch == nil) {
+	if isHandover || f.keepsData {
 		block.Data = make([]byte, length)
 		_, err = io.ReadFull(body, block.Data)
 	} else {
