@@ -2,10 +2,12 @@ package store
 
 import (
 	"context"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -32,6 +34,26 @@ func newSpreadingDialer() spreadingDialer {
 
 // DialContext has the signature of net.Dialer.DialContext.
 func (d spreadingDialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	connection, err := d.dialAny(ctx, network, address)
+	if socket, ok := connection.(*net.TCPConn); ok {
+		return uploadConnection{socket}, nil
+	}
+	return connection, err
+}
+
+// uploadConnection sends each chunk of a body with one system call. net/http would copy 32 KiB at a time.
+type uploadConnection struct{ *net.TCPConn }
+
+var uploadBuffers = sync.Pool{New: func() any { return new([encodedChunkSize + 1<<10]byte) }}
+
+// ReadFrom implements io.ReaderFrom.
+func (c uploadConnection) ReadFrom(source io.Reader) (int64, error) {
+	buffer := uploadBuffers.Get().(*[encodedChunkSize + 1<<10]byte)
+	defer uploadBuffers.Put(buffer)
+	return io.CopyBuffer(struct{ io.Writer }{c.TCPConn}, source, buffer[:])
+}
+
+func (d spreadingDialer) dialAny(ctx context.Context, network, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	if selected, ok := d.selectAddress(ctx, address); ok {

@@ -92,8 +92,8 @@ func (t *listTransport) dial(ctx context.Context, origin string, location *url.U
 	if err != nil {
 		return nil, err
 	}
-	if plain, ok := socket.(*net.TCPConn); ok {
-		socket = rawsocket.Wrap(plain)
+	if plain, ok := socket.(uploadConnection); ok {
+		socket = rawsocket.Wrap(plain.TCPConn)
 	}
 	c := &listConnection{origin: origin, socket: socket, stream: socket}
 	if isSecure {

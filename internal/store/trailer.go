@@ -70,6 +70,8 @@ func (e *chunkEncoder) Read(buffer []byte) (int, error) {
 	count, err := e.source.Read(buffer[:min(int64(len(buffer)), e.chunkSize)])
 	if e.chunkSize -= int64(count); e.chunkSize == 0 && err == nil {
 		e.startChunk("\r\n")
+		framingLength, _ := e.framing.Read(buffer[count:]) // A write of its own would take a packet.
+		count += framingLength
 	}
 	return count, err
 }

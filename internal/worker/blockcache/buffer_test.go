@@ -6,6 +6,7 @@ import (
 	"io"
 	"testing"
 	"testing/iotest"
+	"time"
 )
 
 // receiveBlock returns a filled buffer, and the block whose Data it holds.
@@ -29,6 +30,7 @@ func TestMemoryTierAdoptsLargeBufferWithoutCopy(t *testing.T) {
 			t.Fatalf("size %d: hit = %t, expected a hit with the memory of a large buffer", size, ok)
 		}
 		hit.Owner.Release()
+		requireNoError(t, cache.writeQueue.flush(t.Context(), time.Minute))
 		if countHits(t, cache, prefix, 1, size) != 1 || countHits(t, openCache(t, config), prefix, 1, size) != 1 {
 			t.Errorf("size %d: a tier lacks the block", size)
 		}

@@ -47,6 +47,8 @@ type Cache struct {
 	disks    []*disk
 	// lowestTiers has the tier of each disk, or else the memory tier.
 	lowestTiers []*tier
+	writeQueue  writeQueue
+	loanedBytes atomic.Int64
 
 	// ctx ends with Close, which then waits for background.
 	ctx        context.Context
@@ -84,11 +86,12 @@ func Open(config Config) (*Cache, error) {
 		return nil, fmt.Errorf("block cache: %w", err)
 	}
 	c := &Cache{config: config, id: rand.Uint64(), arena: memory.arena, slotPool: memory, repairRequests: make(chan struct{}, 1)}
+	c.writeQueue.byHash, c.writeQueue.started = map[uint64]*queuedWrite{}, map[*queuedWrite]struct{}{}
 	c.idlePeriodStart.Store(time.Now().Unix())
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.pinnedPrefixes.Store(new(NewPrefixSet(config.PinnedPrefixes)))
 	c.memory = newTier(memory, config.MemoryLimit, memorySegmentCapacity, memorySegmentCapacity/4)
-	c.memory.getExternalBytes = func() int64 { return c.getIndexBytes() + memory.getReservedBytes() }
+	c.memory.getExternalBytes = func() int64 { return c.getIndexBytes() + memory.getReservedBytes() + c.loanedBytes.Load() }
 	c.hugeBuffers = newHugeBufferPool(config.MemoryLimit / 4)
 	c.lowestTiers = []*tier{c.memory}
 	if config.DiskLimit > 0 && len(config.Directories) > 0 {
@@ -100,6 +103,8 @@ func Open(config Config) (*Cache, error) {
 // Close frees the memory tier and keeps the files. No other call may run during or after it.
 // If a Hit is not yet released, the memory stays mapped.
 func (c *Cache) Close() {
+	_ = c.writeQueue.flush(c.ctx, closeFlushTimeout) // The remaining blocks are fetched again.
+	c.writeQueue.discardAll()
 	c.cancel()
 	c.background.Wait()
 	c.hugeBuffers.close()
@@ -111,7 +116,7 @@ func (c *Cache) Close() {
 	for len(c.memory.segments) > 0 {
 		c.memory.evictLocked(c.memory.segments[0], nil)
 	}
-	if c.memory.chargedBytes.Load() == 0 && !c.slotPool.hasDetached() {
+	if c.memory.chargedBytes.Load() == 0 && c.loanedBytes.Load() == 0 && !c.slotPool.hasDetached() {
 		c.arena.close()
 	}
 }
@@ -132,6 +137,9 @@ func (c *Cache) SetMemoryLimit(limit int64) {
 	c.memory.limit.Store(limit)
 	c.setDiskEntryLimit(max(limit, 0) / 4 * 3 / (indexEntryMemory + maxHistoryBytesPerEntry))
 	c.markIdlePeriod(time.Now())
+	if c.GetDiskStallTime() >= diskHangTimeout {
+		c.writeQueue.discardAll()
+	}
 	c.memory.trim()
 	c.slotPool.decayBuffers()
 	c.hugeBuffers.decay()
@@ -193,12 +201,14 @@ func (c *Cache) Put(block *Block, admission Admission, onReadable func()) {
 
 func (c *Cache) putInTiers(stored content, admission Admission, onReadable func()) {
 	if stored.header != nil {
+		c.writeQueue.cancel(stored.header.key().hash())
 		c.putInMemory(stored, admission, c.checkRequestTime(stored.header))
 	}
+	needsWrite := stored.header != nil && c.hasDisks() && !c.tryQueueWrite(stored, admission)
 	if onReadable != nil {
 		onReadable()
 	}
-	if stored.header != nil && c.hasDisks() {
+	if needsWrite {
 		c.putOnDisk(stored, admission, c.checkRequestTime(stored.header))
 	}
 }

@@ -35,6 +35,13 @@ type diskRead struct {
 // the data. It returns false for a record that accept refuses. It removes a record that is damaged.
 // While any read of a disk hangs, every record of that disk is a miss.
 func (c *Cache) readFromDisk(key Key, offset, length int, isAccess bool, accept func(record) bool) (Hit, bool) {
+	if hit, ok := c.writeQueue.find(key, offset, length); ok {
+		if accept(hit.header) {
+			return hit, true
+		}
+		hit.Owner.Release()
+		return Hit{}, false
+	}
 	hash := key.hash()
 	for _, d := range c.disks {
 		if e, s, _ := d.acquire(hash, isAccess); s != nil {

@@ -24,6 +24,10 @@ func (c *Cache) Remove(ctx context.Context, match func(Key) bool, visit func(Res
 }
 
 func (c *Cache) evictUnlessKept(ctx context.Context, match, isKept func(Key) bool, visit func(Residence)) (firstErr error) {
+	started := c.writeQueue.discardMatching(func(key Key) bool { return match(key) && !isKept(key) })
+	if err := waitForWrites(ctx, started, diskHangTimeout); err != nil {
+		firstErr = fmt.Errorf("wait for the writes of the blocks to erase: %w", err)
+	}
 	for _, d := range c.disks {
 		err := d.removeMatching(ctx, match, isKept, func(block Residence) {
 			// A block that both tiers have is reported with the memory tier.

@@ -42,6 +42,7 @@ func (c *Cache) Import(block *Block, isHot bool) {
 	if isHot || !c.hasDisks() {
 		c.Put(block, AdmitByPolicy, nil)
 	} else if header := c.encodeHeader(block); header != nil {
+		c.writeQueue.cancel(block.hash())
 		c.memory.updateEntry(block.hash(), func(*entry) bool { return false }) // Peek must not find an older version
 		c.putOnDisk(content{header: header, data: block.Data}, AdmitByPolicy, c.checkRequestTime(header))
 	}

@@ -38,16 +38,25 @@ func useHungDisk(t *testing.T, service *Service) {
 	})
 }
 
+// A pinned block is written by its fetch, and any other block by the queue.
 func TestHungDiskWriteDoesNotBlockTheRestOfAFetch(t *testing.T) {
-	c := startCluster(t, 1)
-	path, _ := c.put("object", 1, 2*block)
-	service := c.getBlockOwner(path, 0)
-	useHungDisk(t, service)
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	if _, content, err := c.read(ctx, path, object.Range{}); err != nil || len(content) != 2*block || service.cache.MeasureDiskDelay() == 0 {
-		t.Errorf("the read returned %d bytes and %v, with a disk delay of %v, expected all bytes during the hang",
-			len(content), err, service.cache.MeasureDiskDelay())
+	for name, isPinned := range map[string]bool{"pinned": true, "queued": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1)
+			path, _ := c.put("object", 1, 2*block)
+			service := c.getBlockOwner(path, 0)
+			useHungDisk(t, service)
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancel()
+			if isPinned && service.cache.SetPinnedPrefixes(ctx, []object.Path{path}) != nil {
+				t.Fatal("the pin was not set")
+			}
+			if _, content, err := c.read(ctx, path, object.Range{}); err != nil || len(content) != 2*block {
+				t.Errorf("the read returned %d bytes and %v, expected all bytes during the hang", len(content), err)
+			}
+			storetest.WaitUntil(t, "the write is seen to hang", func() bool { return service.cache.MeasureDiskDelay() > 0 })
+		})
 	}
 }
 

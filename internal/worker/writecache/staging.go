@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 )
 
 const (
@@ -28,7 +29,7 @@ const (
 
 // Body is the complete, unchanging body of a request that the store has acknowledged.
 type Body struct {
-	// Content is nil if the bytes were not kept, and is a SpoolFile unless they are in memory.
+	// Content is nil if the bytes were not kept, and is a SpoolFile unless they are in memory. A Loan is in the memory tier.
 	Content    io.ReaderAt
 	Size       int64
 	IsInMemory bool
@@ -57,6 +58,7 @@ type stagedBody struct {
 
 // staging keeps bodies until they have been read, or else until they expire or newer ones need their room.
 type staging struct {
+	cache       *blockcache.Cache
 	directory   string
 	byteLimit   int64
 	countLimit  int
@@ -76,17 +78,19 @@ func newStaging(config *Config) *staging {
 	var limit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for an unknown resource.
 	return &staging{
+		cache:     config.Cache,
 		directory: config.Directory, byteLimit: config.StagingLimit, countLimit: int(min(limit.Cur/descriptorShare, maxStagedCount)),
 		memory: semaphore.NewWeighted(config.MemoryLimit), memoryLimit: config.MemoryLimit, byID: map[stagingID]*stagedBody{},
 	}
 }
 
-// add takes over body, and returns 0 if it does not keep it. A part waits for long, so it moves from memory to a file.
+// add takes over body, and returns 0 if it does not keep it. A part can wait for long, so it moves from the heap to a file.
 func (s *staging) add(ctx context.Context, path object.Path, body Body, uploadHash uint64) stagingID {
 	if body.Content == nil {
 		return 0
 	}
-	if body.Size == 0 || body.Size > s.byteLimit || !s.reserveMemory(ctx, &body) {
+	hasLoan := body.Size <= s.byteLimit && s.moveToLoan(&body)
+	if body.Size == 0 || body.Size > s.byteLimit || (!hasLoan && !s.reserveMemory(ctx, &body)) {
 		body.Release()
 		return 0
 	}
@@ -98,9 +102,12 @@ func (s *staging) add(ctx context.Context, path object.Path, body Body, uploadHa
 	}
 	s.byID[staged.id], s.byteCount, staged.element = staged, s.byteCount+body.Size, s.byAge.PushBack(staged)
 	staged.expiry = time.AfterFunc(retention, func() { s.discard(staged) })
-	if needsFile := uploadHash != 0 || !body.IsInMemory; needsFile {
+	switch {
+	case hasLoan:
+		s.keepLoan(staged, loanRetention)
+	case uploadHash != 0 || !body.IsInMemory:
 		go s.keepInFile(staged)
-	} else {
+	default:
 		time.AfterFunc(memoryRetention, func() { s.keepInFile(staged) })
 	}
 	return staged.id

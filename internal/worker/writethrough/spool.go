@@ -16,6 +16,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
+	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 	"github.com/loxbridge/ringcache/internal/worker/writecache"
 )
 
@@ -25,6 +26,8 @@ const (
 	// One in smallSpoolShare bytes of that budget is kept for small bodies, so that they do not depend on the disk.
 	smallSpoolShare = 8
 	spoolChunkSize  = 64 << 10
+	// A chunk in a loan also has the further bytes that have already arrived, up to maxLoanChunkSize.
+	maxLoanChunkSize = 256 << 10
 	// defaultSpoolDiskMargin is the free space that other uploads and the disk tier can take during one upload.
 	defaultSpoolDiskMargin = 1 << 30
 )
@@ -37,6 +40,8 @@ type spool struct {
 	destination io.Writer
 	content     io.ReaderAt
 	release     func()
+	// endLoan follows the upload, whereas release can follow the staging.
+	endLoan func()
 	// isDiskNearlyFull means that the file may not get room for the whole body.
 	isDiskNearlyFull bool
 	// evictIfOverLimit is set for a stream. If it returns true, the stream must end, and the body is spooled whole.
@@ -50,8 +55,8 @@ type spool struct {
 	hasReaderFailed bool
 
 	receivedSize int64
-	// chunk has the last of those bytes.
-	chunk []byte
+	// chunk has the last of those bytes, in buffer or in a loan.
+	chunk, buffer []byte
 	// checksum has the client's algorithm, if the store accepts it. Otherwise it is a CRC32 for a trailer, or nil.
 	checksum  hash.Hash
 	algorithm object.ChecksumAlgorithm
@@ -67,7 +72,7 @@ func (w *Writer) newSpool(body object.Body, hasTrailer bool) (*spool, error) {
 	if body.Size < 0 {
 		return nil, object.ErrInvalidArgument.Withf("body size is %d, expected 0 or more", body.Size)
 	}
-	s := &spool{source: body.Reader, size: body.Size, chunk: make([]byte, 0, min(body.Size, spoolChunkSize))}
+	s := &spool{source: body.Reader, size: body.Size, endLoan: func() {}, buffer: make([]byte, min(body.Size, spoolChunkSize))}
 	if w.config.Capabilities.AcceptsChecksum(body.ChecksumAlgorithm) {
 		s.algorithm = body.ChecksumAlgorithm
 	}
@@ -79,7 +84,9 @@ func (w *Writer) newSpool(body object.Body, hasTrailer bool) (*spool, error) {
 	if s.algorithm.IsValid() {
 		s.checksum = s.algorithm.NewHash()
 	}
-	if budget := w.acquireSpoolMemory(body.Size); budget != nil {
+	if loan := w.borrowSpoolMemory(body.Size); loan != nil {
+		s.destination, s.content, s.release, s.endLoan = loan, loan, loan.Release, func() { w.loanMemory.Release(body.Size) }
+	} else if budget := w.acquireSpoolMemory(body.Size); budget != nil {
 		memory := spoolBuffers.Get()
 		memory.B = slices.Grow(memory.B, int(body.Size))
 		s.destination, s.content = memory, bytes.NewReader(memory.B[:body.Size])
@@ -96,6 +103,18 @@ func (w *Writer) newSpool(body object.Body, hasTrailer bool) (*spool, error) {
 		s.storageErr, s.release = newSpoolError(err), func() {}
 	}
 	return s, nil
+}
+
+// borrowSpoolMemory returns memory of the block cache, or nil. An upload cannot return it early, so it has a budget too.
+func (w *Writer) borrowSpoolMemory(size int64) *blockcache.Loan {
+	if size > maxMemorySpoolSize || !w.loanMemory.TryAcquire(size) {
+		return nil
+	}
+	loan := w.config.Cache.Borrow(size)
+	if loan == nil {
+		w.loanMemory.Release(size)
+	}
+	return loan
 }
 
 // acquireSpoolMemory returns the budget from which it has taken size, or nil.
@@ -117,7 +136,8 @@ func newSpoolError(cause error) error {
 func (s *spool) detachBody() writecache.Body {
 	body := writecache.Body{Size: s.size, Release: func() {}}
 	if s.pending == nil && s.storageErr == nil && s.isComplete() {
-		_, body.IsInMemory = s.content.(*bytes.Reader)
+		_, isFile := s.destination.(*writecache.SpoolFile)
+		body.IsInMemory = !isFile
 		body.Content, body.Release, s.release = s.getVerifiedContent(), s.release, body.Release
 	}
 	return body
@@ -133,14 +153,26 @@ func (s *spool) getVerifiedContent() io.ReaderAt {
 
 func (s *spool) isComplete() bool { return s.receivedSize == s.size }
 
+// selectChunk returns the memory for the next of the remaining bytes.
+func (s *spool) selectChunk(remaining int64) []byte {
+	chunk := s.buffer
+	if loan, ok := s.destination.(*blockcache.Loan); ok && s.storageErr == nil && s.receivedSize > 0 {
+		if space := loan.GetSpace(); space != nil {
+			chunk = space[:min(len(space), maxLoanChunkSize)]
+		}
+	}
+	return chunk[:min(remaining, int64(len(chunk)))]
+}
+
 // receiveChunk spools the next bytes of the source. It returns only the source's errors.
 func (s *spool) receiveChunk() error {
 	remaining := s.size - s.receivedSize
-	chunk := s.chunk[:min(remaining, spoolChunkSize)]
+	chunk := s.selectChunk(remaining)
 	for filledSize := 0; s.sourceErr == nil; {
 		var count int
 		count, s.sourceErr = store.ReadBody(s.source, chunk[filledSize:], remaining-int64(filledSize))
-		if filledSize += count; filledSize == len(chunk) {
+		if filledSize += count; filledSize >= min(len(chunk), spoolChunkSize) {
+			chunk = chunk[:filledSize]
 			break
 		}
 	}

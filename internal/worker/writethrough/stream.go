@@ -40,6 +40,7 @@ func (w *Writer) sendUpload(
 			onStored(storedETag, s.detachBody())
 		}
 		s.release()
+		s.endLoan()
 	}()
 	if canStream && s.receiveChunkInTime() == nil && w.startStream() {
 		isEvicted, startedAt := false, time.Now()

@@ -101,12 +101,12 @@ type Writer struct {
 
 // writerState is what the Writers of all callers share.
 type writerState struct {
-	spoolMemory, smallSpoolMemory *semaphore.Weighted
-	keys                          keyTable
-	replacements                  replacementLog
-	proofs                        proofLog
-	outage                        outageSignal
-	streamCount                   atomic.Int64
+	spoolMemory, smallSpoolMemory, loanMemory *semaphore.Weighted
+	keys                                      keyTable
+	replacements                              replacementLog
+	proofs                                    proofLog
+	outage                                    outageSignal
+	streamCount                               atomic.Int64
 	// hasLostStream is true once the spool has failed during a stream.
 	hasLostStream atomic.Bool
 	// spoolDiskMargin is defaultSpoolDiskMargin, except in tests.
@@ -123,6 +123,7 @@ func New(config Config) (*Writer, error) {
 	smallSpoolLimit := config.SpoolMemoryLimit / smallSpoolShare
 	return &Writer{config: config, writerState: &writerState{
 		spoolMemory:      semaphore.NewWeighted(config.SpoolMemoryLimit - smallSpoolLimit),
+		loanMemory:       semaphore.NewWeighted(2 * config.SpoolMemoryLimit),
 		smallSpoolMemory: semaphore.NewWeighted(smallSpoolLimit),
 		spoolDiskMargin:  defaultSpoolDiskMargin,
 		keys: keyTable{

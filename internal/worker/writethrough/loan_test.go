@@ -1,0 +1,37 @@
+package writethrough
+
+import (
+	"testing"
+	"testing/iotest"
+
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
+	"github.com/loxbridge/ringcache/internal/testkit/must"
+	"github.com/loxbridge/ringcache/internal/worker/blockcache"
+	"github.com/loxbridge/ringcache/internal/worker/writecache"
+)
+
+func TestBodyIsResentFromItsLoan(t *testing.T) {
+	f, data := newFixture(t, emulatortest.Start(t)), streamedData[:2<<20-1]
+	cache := must.Get(blockcache.Open(blockcache.Config{MemoryLimit: 64 << 20}))
+	defer cache.Close()
+	f.config.Cache = writecache.New(writecache.Config{
+		Cache: cache, Workers: ringlessWorkers{}, Address: "self", Directory: t.TempDir(), StagingLimit: 64 << 20,
+	})
+	defer f.config.Cache.Close()
+	idleBytes, attemptCount := cache.GetStats().Memory.UsedBytes, 0
+	f.config.Store = observingStore{resendingStore{f.config.Store}, func() {
+		if attemptCount++; cache.GetStats().Memory.UsedBytes-idleBytes < int64(len(data)) {
+			t.Errorf("attempt %d has no loan", attemptCount)
+		}
+	}, func(error) {}}
+	_ = f.putDirectly("old")
+	body := newBody(data)
+	body.Reader = iotest.HalfReader(body.Reader)
+	if _, err := f.Put(t.Context(), testPath, body, object.PutOptions{Confirmer: object.LocalCaller}); err != nil || f.readStored() != string(data) {
+		t.Errorf("PUT returned %v, and the store has %d bytes", err, len(f.readStored()))
+	}
+	if attemptCount != 2 || !f.loanMemory.TryAcquire(2*f.config.SpoolMemoryLimit) {
+		t.Errorf("%d attempts were made, expected 2, or the budget of loans was not released", attemptCount)
+	}
+}
