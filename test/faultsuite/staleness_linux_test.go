@@ -13,6 +13,7 @@ import (
 // The workload must tell workers that keep the default bound from workers whose bound is half as long again.
 func TestWorkloadChecksTheStalenessBound(t *testing.T) {
 	longtest.Require(t)
+	t.Parallel()
 	const checkedBound, duration = 30 * time.Second, 50 * time.Second
 	for _, workerBound := range []time.Duration{checkedBound, 45 * time.Second} {
 		t.Run(workerBound.String(), func(t *testing.T) {

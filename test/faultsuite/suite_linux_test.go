@@ -50,6 +50,7 @@ func canMount(t *testing.T) bool {
 
 func TestFaults(t *testing.T) {
 	longtest.Require(t)
+	t.Parallel()
 	groups := map[string][]fault{"workers and store": slices.Concat(workerFaults, storeFaults), "network and ring": slices.Concat(operatorFaults, networkFaults, ringFaults)}
 	if canMount(t) {
 		groups["workers and store"] = slices.Concat(workerFaults, privilegedFaults, storeFaults)

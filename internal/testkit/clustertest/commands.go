@@ -54,3 +54,11 @@ func RunFailingCommand(t *testing.T, cluster *localcluster.Cluster, arguments ..
 	}
 	return string(output)
 }
+
+// ReserveAddress returns a loopback host:port for another program's server, which nothing else takes until the test ends.
+func ReserveAddress(t *testing.T) string {
+	address, lock, err := localcluster.ReserveAddress()
+	RequireNoError(t, err)
+	t.Cleanup(func() { _ = lock.Close() })
+	return address
+}

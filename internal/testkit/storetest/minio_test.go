@@ -8,7 +8,6 @@ import (
 	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,12 +26,7 @@ import (
 )
 
 func startMinIOServer(t *testing.T, dataDirectory string) *localcluster.ExternalStore {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	address, secret := listener.Addr().String(), cryptorand.Text()
-	_ = listener.Close() // Only its port is needed.
+	address, secret := clustertest.ReserveAddress(t), cryptorand.Text()
 	process := &localcluster.Process{
 		Name: "minio", Binary: "minio",
 		Arguments: []string{"server", "--quiet", "--address", address, "--certs-dir", t.TempDir(), dataDirectory},
@@ -229,6 +223,7 @@ func TestAliasOfKeyOnMinIOIsRefused(t *testing.T) {
 
 // The key is written directly, because a worker would refuse it.
 func TestKeyThatMinIODoesNotListIsReadable(t *testing.T) {
+	t.Parallel()
 	external := startMinIOServer(t, t.TempDir())
 	dial := func(endpoint string) storetest.Session {
 		backend := storetest.Dial(t, endpoint, external.AccessKeyID, external.Secret)
@@ -251,6 +246,7 @@ func TestKeyThatMinIODoesNotListIsReadable(t *testing.T) {
 }
 
 func TestClusterOnMinIO(t *testing.T) {
+	t.Parallel()
 	external := startMinIOServer(t, t.TempDir())
 	client := storetest.Dial(t, external.Endpoint, external.AccessKeyID, external.Secret)
 	direct := storetest.Session{T: t, Backend: client, Bucket: localcluster.DefaultBucket, Name: "minio"}

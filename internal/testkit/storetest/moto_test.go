@@ -13,7 +13,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
-	"github.com/loxbridge/ringcache/internal/testkit/must"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 	"github.com/loxbridge/ringcache/internal/transfer"
@@ -21,9 +20,7 @@ import (
 
 // startClusterOnMoto runs a worker on moto, an independent model of S3. MinIO and versitygw have no ACLs for objects.
 func startClusterOnMoto(t *testing.T) *localcluster.Cluster {
-	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	host, port, _ := net.SplitHostPort(listener.Addr().String())
-	_ = listener.Close() // Only its port is needed.
+	host, port, _ := net.SplitHostPort(clustertest.ReserveAddress(t))
 	external := &localcluster.ExternalStore{Endpoint: "http://" + host + ":" + port, AccessKeyID: "test-access-key", Secret: "test-secret"}
 	process := &localcluster.Process{
 		Name: "moto", Binary: "moto_server", Arguments: []string{"--host", host, "--port", port},

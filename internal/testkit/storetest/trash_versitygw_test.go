@@ -4,4 +4,7 @@ package storetest_test
 
 import "testing"
 
-func TestTrashOnVersityGateway(t *testing.T) { checkTrash(t, startVersityGateway(t)) }
+func TestTrashOnVersityGateway(t *testing.T) {
+	t.Parallel()
+	checkTrash(t, startVersityGateway(t))
+}

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"crypto/rand"
 	"fmt"
-	"net"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -25,12 +24,7 @@ import (
 
 // startVersityGateway runs versitygw, an independent S3 server, on a temporary directory.
 func startVersityGateway(t *testing.T) *localcluster.ExternalStore {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	address := listener.Addr().String()
-	_ = listener.Close() // Only its port is needed.
+	address := clustertest.ReserveAddress(t)
 	external := &localcluster.ExternalStore{Endpoint: "http://" + address, AccessKeyID: "test-access-key", Secret: rand.Text()}
 	process := &localcluster.Process{
 		Name: "versitygw", Binary: "versitygw",
@@ -52,6 +46,7 @@ func TestVersityGatewayKeepsContract(t *testing.T) {
 }
 
 func TestClusterRunsOnVersityGateway(t *testing.T) {
+	t.Parallel()
 	external := startVersityGateway(t)
 	direct := storetest.Session{T: t, Backend: storetest.Dial(t, external.Endpoint, external.AccessKeyID, external.Secret), Bucket: localcluster.DefaultBucket, Name: "versitygw"}
 	for _, bucket := range []string{direct.Bucket, localcluster.ControlBucket} {

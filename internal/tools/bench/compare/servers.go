@@ -6,7 +6,6 @@ import (
 	"embed"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/user"
 	"path/filepath"
@@ -119,19 +118,19 @@ func (c *comparison) startCluster(ctx context.Context, s *server, directory stri
 	return nil
 }
 
-func findFreeAddress() (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", err
+func (s *server) reserveAddress() (string, error) {
+	address, lock, err := localcluster.ReserveAddress()
+	if err == nil {
+		s.cleanups = append(s.cleanups, func() { _ = lock.Close() })
 	}
-	return listener.Addr().String(), listener.Close()
+	return address, err
 }
 
 // readyPath is answered by the emulator, and so by a peer in front of it.
 const readyPath = "/_emulator/stats"
 
 func (c *comparison) startEmulator(ctx context.Context, s *server, directory string) error {
-	address, err := findFreeAddress()
+	address, err := s.reserveAddress()
 	if err != nil {
 		return err
 	}
@@ -167,9 +166,9 @@ type peerSettings struct {
 // GetBoundLess returns the staleness bound in seconds, less margin.
 func (p peerSettings) GetBoundLess(margin int) int { return int(p.bound.Seconds()) - margin }
 
-func (c *comparison) getPeerSettings(storeEndpoint string) (settings peerSettings, err error) {
+func (c *comparison) getPeerSettings(s *server) (settings peerSettings, err error) {
 	settings = peerSettings{
-		StoreAddress: strings.TrimPrefix(storeEndpoint, "http://"), CoreCount: len(c.ServerCores),
+		StoreAddress: strings.TrimPrefix(s.environment.StoreEndpoint, "http://"), CoreCount: len(c.ServerCores),
 		CacheSize: c.CacheSize, bound: stalenessBound,
 	}
 	if c.Scenario.IsAllHits {
@@ -185,14 +184,14 @@ func (c *comparison) getPeerSettings(storeEndpoint string) (settings peerSetting
 		return settings, err
 	}
 	var limit syscall.Rlimit
-	settings.Address, err = findFreeAddress()
+	settings.Address, err = s.reserveAddress()
 	err = errors.Join(err, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
 	settings.User, settings.Group, settings.FileLimit = owner.Username, group.Name, limit.Max
 	return settings, err
 }
 
 func (c *comparison) startPeer(ctx context.Context, s *server, name, logDirectory string) error {
-	settings, err := c.getPeerSettings(s.environment.StoreEndpoint)
+	settings, err := c.getPeerSettings(s)
 	if err != nil {
 		return err
 	}
