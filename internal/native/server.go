@@ -40,6 +40,8 @@ type ServerConfig struct {
 	TLS         *tls.Config
 	// OnPeerMessage runs in the read loop of the sender's connection, and owns payload.
 	OnPeerMessage func(payload []byte)
+	// TryPeerMessage is that of rpc.ServerConfig.
+	TryPeerMessage func(payload []byte) bool
 	// Overload, if it is not nil, refuses late stats and reads. It exempts the later blocks of a read, listings and
 	// mutations, whose refusal would waste work already done.
 	Overload *overload.Controller
@@ -72,7 +74,7 @@ func NewServer(config ServerConfig) *Server {
 		Keys: config.Keys, PeerSecret: config.PeerSecret, TLS: config.TLS, OnPeerMessage: config.OnPeerMessage,
 		Overload: config.Overload, SheddableMethods: []uint8{methodStat, methodRead, methodReadHits, methodStatInViews},
 		AcceptsCluster: s.acceptsCluster, WorkerIdentity: config.Cluster.Narrow(config.DirectoryID),
-		Usage: config.Usage, Limits: config.Limits, Logger: config.Logger,
+		TryPeerMessage: config.TryPeerMessage, Usage: config.Usage, Limits: config.Limits, Logger: config.Logger,
 	}, (*handler)(s))
 	if config.Relay != nil {
 		s.registerRingWatch()

@@ -35,7 +35,7 @@ func (c *connection) queueFrameWithHead(frame header, head string, payload []byt
 // tryWriteLocked writes as much of the queue as a plain socket takes without blocking, unless a write is in progress.
 func (c *connection) tryWriteLocked() {
 	if socket, isPlain := c.stream.(*rawsocket.Conn); isPlain && !c.isWriting {
-		c.queued = c.queued[:copy(c.queued, c.queued[socket.TryWrite(c.queued):])]
+		c.queued = c.queued[:copy(c.queued, c.queued[socket.TryWrite(nil, c.queued):])]
 	}
 }
 

@@ -31,6 +31,7 @@ const (
 	methodFail
 	methodLarge
 	methodGetKeyID
+	methodLargeInline
 )
 
 var (
@@ -43,10 +44,15 @@ var (
 type testHandler struct{}
 
 func (testHandler) TryServe(request *rpc.Request, reply *rpc.Reply) bool {
-	if request.Method == methodEchoInline {
+	switch request.Method {
+	case methodEchoInline:
 		reply.Data = request.Payload
+	case methodLargeInline:
+		reply.Data = make([]byte, rpc.MaxResponseSize)
+	default:
+		return false
 	}
-	return request.Method == methodEchoInline
+	return true
 }
 
 func (testHandler) Serve(ctx context.Context, request *rpc.Request, reply *rpc.Reply) (err error) {

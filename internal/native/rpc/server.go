@@ -86,7 +86,7 @@ func (r *Reply) release() {
 
 // Handler serves calls.
 type Handler interface {
-	// TryServe runs in the connection's read loop, so it must not block or keep its arguments.
+	// TryServe runs in a read loop that many connections can share, so it must not block or keep its arguments.
 	// If it returns false, it has left reply unchanged, and Serve gets the request.
 	TryServe(request *Request, reply *Reply) bool
 	// Serve runs on its own goroutine. ctx ends when the client cancels the call or disconnects.
@@ -116,6 +116,9 @@ type ServerConfig struct {
 	TLS            *tls.Config
 	// OnPeerMessage runs in the read loop of the sender's connection, and owns payload.
 	OnPeerMessage func(payload []byte)
+	// TryPeerMessage, if it is not nil, can get a small message first. It must not block. If it returns false, it has
+	// done nothing.
+	TryPeerMessage func(payload []byte) bool
 	// Overload, if it is not nil, refuses late calls of SheddableMethods with ErrOverloaded.
 	Overload         *overload.Controller
 	SheddableMethods []uint8
@@ -152,6 +155,7 @@ type Server struct {
 
 	callShares, connectionShares *auth.Shares
 
+	poller          *rawsocket.Poller
 	sweeper         sweeper
 	versionLogLimit rate.Sometimes
 
@@ -173,6 +177,7 @@ func NewServer(config ServerConfig, handler Handler) *Server {
 		versionLogLimit: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.poller = rawsocket.NewPoller()
 	s.sweeper = sweeper{connections: map[*serverConnection]struct{}{}, wake: make(chan struct{}, 1)}
 	s.tasks.Go(func() { s.sweeper.run(s.ctx) })
 	return s
@@ -291,4 +296,5 @@ func (s *Server) Close() {
 	}
 	s.mutex.Unlock()
 	s.tasks.Wait()
+	s.poller.Close()
 }

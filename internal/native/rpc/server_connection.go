@@ -12,6 +12,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/system/descriptors"
+	"github.com/loxbridge/ringcache/internal/system/rawsocket"
 )
 
 const (
@@ -27,9 +28,11 @@ const (
 )
 
 // serverConnection is one accepted connection. Its read loop answers hits itself, so a client that stops reading
-// blocks the loop and is no longer read from.
+// blocks the loop and is no longer read from. The server's poller runs that loop while it needs no wait.
 type serverConnection struct {
 	server *Server
+	// stream is socket, or TLS over it.
+	socket *rawsocket.Conn
 	stream net.Conn
 
 	// The read loop owns these fields.
@@ -48,6 +51,8 @@ type serverConnection struct {
 	// busySince is when isBusy was set, and hitCount has the hits since.
 	busySince time.Time
 	hitCount  int64
+	// hasFlushedEarly means that a large response to that read has been written. A second one leaves the poller.
+	hasFlushedEarly bool
 
 	inlineCalls, sentBytes, unsentBytes atomic.Int64
 	isReadingPayload, isSwept           atomic.Bool
@@ -64,12 +69,15 @@ type serverConnection struct {
 	queued  []byte                        // frames of other goroutines that wait for writeMutex
 }
 
-func newServerConnection(server *Server, stream net.Conn) *serverConnection {
+func newServerConnection(server *Server, socket *rawsocket.Conn) *serverConnection {
+	socket.UsePoller(server.poller)
+	stream := net.Conn(socket)
 	if server.config.TLS != nil {
-		stream = tls.Server(stream, server.config.TLS)
+		stream = tls.Server(socket, server.config.TLS)
 	}
 	return &serverConnection{
 		server:  server,
+		socket:  socket,
 		stream:  stream,
 		reader:  frameReader{source: stream, maxBufferSize: serverReadBufferSize},
 		cancels: map[uint32]context.CancelFunc{},
@@ -78,7 +86,7 @@ func newServerConnection(server *Server, stream net.Conn) *serverConnection {
 
 // close closes the socket before it cancels the calls, so a client sees a disconnect and not a cancelled call's error.
 func (c *serverConnection) close() {
-	getSocket(c.stream).Close()
+	c.socket.Close()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, cancel := range c.cancels {
@@ -117,10 +125,13 @@ func (c *serverConnection) serveBufferedRequests() bool {
 	prefetcher, _ := c.server.handler.(Prefetcher)
 	for prefetchedCount := 0; ; prefetchedCount-- {
 		frame, isComplete := c.reader.peekFrame()
+		if isComplete && c.tryDeliverMessage(frame) {
+			continue
+		}
 		if !isComplete || !frame.isServedInline() {
 			c.flushBatch(nil)
 			c.request.Usage.Flush()
-			c.idleSince, c.isBusy, c.isRefusing = time.Now(), false, false
+			c.idleSince, c.isBusy, c.isRefusing, c.hasFlushedEarly = time.Now(), false, false, false
 			c.server.config.Usage.RecordHitLatency(c.idleSince.Sub(c.busySince), c.hitCount)
 			c.hitCount = 0
 			return true
@@ -130,6 +141,22 @@ func (c *serverConnection) serveBufferedRequests() bool {
 		}
 		c.serveRequest(frame, c.reader.takePeeked(frame))
 	}
+}
+
+// tryDeliverMessage consumes the first buffered frame if it is a message that the poller can deliver. Nothing answers a
+// message, so the connection's own goroutine leaves it to serveFrame, after which a read notices any disconnect.
+func (c *serverConnection) tryDeliverMessage(frame header) bool {
+	tryMessage := c.server.config.TryPeerMessage
+	if !frame.isSmallMessage() || !c.socket.IsPolled() || !c.request.IsFromPeer() || tryMessage == nil ||
+		!tryMessage(bytes.Clone(c.reader.getBuffered()[headerSize:][:frame.dataSize])) {
+		return false
+	}
+	c.reader.takePeeked(frame)
+	return true
+}
+
+func (h header) isSmallMessage() bool {
+	return h.frameType == frameMessage && h.headSize == 0 && h.dataSize <= MaxInlineRequestSize
 }
 
 func (h header) isServedInline() bool {
@@ -144,6 +171,9 @@ func (c *serverConnection) serveFrame() error {
 		return err
 	}
 	size := int(frame.dataSize)
+	if !frame.isSmallMessage() {
+		c.socket.LeavePoller() // The poller would hand the next such frame back too.
+	}
 	switch {
 	case frame.isServedInline():
 		content, err := c.reader.take(int(frame.headSize) + size)
@@ -197,7 +227,7 @@ func (c *serverConnection) serveRequest(frame header, content []byte) {
 	}
 	if !c.isBusy {
 		c.isBusy, c.busySince = true, time.Now()
-		c.isRefusing = c.server.config.Overload.ShouldRefuse(getSocket(c.stream).GetRaw(), c.idleSince, c.busySince)
+		c.isRefusing = c.server.config.Overload.ShouldRefuse(c.socket.GetRaw(), c.idleSince, c.busySince)
 	}
 	if c.isRefusing && slices.Contains(c.server.config.SheddableMethods, frame.method) {
 		c.shedCall(frame, frameOverloaded)
@@ -267,7 +297,7 @@ func (c *serverConnection) startCall(frame header, head, payload []byte, body *r
 		server.inFlight.Add(-1)
 		server.bufferedBytes.Add(-chargedBytes)
 	}
-	hasCapacity := freeCount > 0 && isInShare && (body == nil || descriptors.CanStartWrite(getSocket(c.stream).GetRaw()))
+	hasCapacity := freeCount > 0 && isInShare && (body == nil || descriptors.CanStartWrite(c.socket.GetRaw()))
 	c.mutex.Lock()
 	if !hasCapacity || c.cancels == nil || len(c.cancels) >= maxCallsPerConnection || c.cancels[frame.callID] != nil {
 		c.mutex.Unlock()

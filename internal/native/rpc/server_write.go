@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/system/rawsocket"
 )
 
 // appendFrame appends the header, head and, if it is small, data. It returns the data that it did not append.
@@ -22,6 +21,10 @@ func (c *serverConnection) appendToBatch(frame header, head, data []byte) {
 	c.reserveBatch(headerSize + len(head) + min(len(data), maxCopiedDataSize))
 	c.batch.Bytes, data = appendFrame(c.batch.Bytes, frame, head, data)
 	if data != nil || len(c.batch.Bytes) > batchFlushSize {
+		if c.hasFlushedEarly {
+			c.socket.LeavePoller()
+		}
+		c.hasFlushedEarly = true
 		c.flushBatch(data)
 	}
 }
@@ -46,7 +49,10 @@ func (c *serverConnection) flushBatch(data []byte) {
 	if c.batch == nil {
 		return
 	}
-	c.writeMutex.Lock()
+	if !c.writeMutex.TryLock() {
+		c.socket.LeavePoller()
+		c.writeMutex.Lock()
+	}
 	c.writeLocked(c.batch.Bytes, data)
 	c.writeMutex.Unlock()
 	c.lastBatchSize = len(c.batch.Bytes)
@@ -117,11 +123,14 @@ func (c *serverConnection) writeLocked(frames, data []byte) {
 	c.writeSequence.Add(1)
 	size, canHandOff := len(frames)+len(data), c.server.recordWrite(len(data) > 0)
 	// Only a write that blocks needs the sweeper. With many clients, each hit would add its connection there.
-	if socket, isPlain := c.stream.(*rawsocket.Conn); isPlain && len(data) == 0 {
-		frames = frames[socket.TryWrite(frames):]
+	isBrief := len(data) == 0 || (size <= batchFlushSize && c.socket.IsPolled())
+	if isBrief && c.server.config.TLS == nil {
+		count := c.socket.TryWrite(frames, data)
+		frames, data = frames[min(count, len(frames)):], data[max(count-len(frames), 0):]
 	}
 	var err error
-	if len(frames) > 0 {
+	if len(frames)+len(data) > 0 {
+		c.socket.LeavePoller()
 		c.server.sweeper.add(c)
 		err = writeFrames(c.stream, frames, data, canHandOff)
 	}

@@ -25,6 +25,7 @@ type Conn struct {
 	writeMutex sync.Mutex
 	isClosed   atomic.Bool
 	zeroCopy   zerocopy.Writer
+	waiter     waiter
 }
 
 // transfer holds the arguments and results of a callback of syscall.RawConn, so that calling it allocates no closure.
@@ -47,7 +48,7 @@ func Wrap(socket *net.TCPConn) *Conn {
 	}
 	c.write.callback = c.write.sendRest
 	c.sendOnce = func(descriptor uintptr) bool {
-		c.write.count, _ = Send(int(descriptor), c.write.buffer)
+		c.write.sendRest(descriptor)
 		return true
 	}
 	return c
@@ -99,11 +100,11 @@ func (c *Conn) DiscardInput() (hasInput bool) {
 
 func (c *Conn) Write(buffer []byte) (int, error) { return c.WritePair(nil, buffer, false) }
 
-// TryWrite writes as much of buffer as the socket takes at once. The next Write reports any error.
-func (c *Conn) TryWrite(buffer []byte) (count int) {
+// TryWrite writes as much of head and then buffer as the socket takes at once. The next Write reports any error.
+func (c *Conn) TryWrite(head, buffer []byte) (count int) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	c.write.buffer = buffer
+	c.write.head, c.write.buffer, c.write.canHandOff = head, buffer, false
 	count, _ = c.write.finish("write", c.raw.Write(c.sendOnce))
 	return count
 }
@@ -134,30 +135,51 @@ type Consumer interface {
 // short read it is safe to wait at once. The exception is an end of input that arrived together with the last bytes.
 // That is noticed only after the next write, which the peer answers with a reset.
 func (c *Conn) ReadWhile(consumer Consumer) error {
+	for {
+		isIdle, err := c.readUntilIdle(consumer)
+		if !isIdle {
+			return err
+		}
+		hasDeclined := false
+		// Control keeps the descriptor open.
+		err = c.raw.Control(func(descriptor uintptr) { hasDeclined = c.waiter.wait(int(descriptor), consumer) })
+		if err != nil || hasDeclined {
+			return err
+		}
+	}
+}
+
+// readUntilIdle is ReadWhile on the caller's goroutine. It returns true instead of waiting, if the poller can do that.
+func (c *Conn) readUntilIdle(consumer Consumer) (isIdle bool, err error) {
 	var errno syscall.Errno
-	err := c.raw.Read(func(descriptor uintptr) bool {
+	err = c.raw.Read(func(descriptor uintptr) bool {
 		for !c.isClosed.Load() {
 			space, count := consumer.GetSpace(), 0
 			count, errno = Receive(int(descriptor), space)
-			if count == 0 {
-				return errno != syscall.EAGAIN
-			}
-			if !consumer.Consume(count) {
+			if count > 0 {
+				c.waiter.isSlow.Store(false)
+				if !consumer.Consume(count) {
+					break
+				}
+			} else if errno != syscall.EAGAIN {
 				break
 			}
 			if count < len(space) {
-				return false
+				isIdle = c.waiter.canWait()
+				return isIdle
 			}
 		}
 		return true
 	})
-	if err == nil && c.isClosed.Load() {
-		return net.ErrClosed
+	switch {
+	case err != nil:
+		return false, err
+	case c.isClosed.Load():
+		return false, net.ErrClosed
+	case errno != 0 && !isIdle:
+		return false, os.NewSyscallError("read", errno)
 	}
-	if err == nil && errno != 0 {
-		return os.NewSyscallError("read", errno)
-	}
-	return err
+	return isIdle, nil
 }
 
 // Close stops all output at once, and releases the socket when calls in progress have returned. Unlike the Close of
@@ -165,6 +187,7 @@ func (c *Conn) ReadWhile(consumer Consumer) error {
 func (c *Conn) Close() error {
 	if !c.isClosed.Swap(true) {
 		_ = c.CloseWrite() // fails only if the peer has reset the connection
+		c.waiter.wake()
 		go c.TCPConn.Close()
 	}
 	return nil

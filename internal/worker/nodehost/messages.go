@@ -87,8 +87,27 @@ func (r *Runtime) sendMessage(message outgoingMessage, isAlone bool) {
 // maxInlineMessageSize admits heartbeats, revocations, and partitions of about a hundred entries.
 const maxInlineMessageSize = 8 << 10
 
-// HandleMessage receives the payload of a peer message.
+// HandleMessage receives the payload of a peer message. If too many envelopes are queued, it blocks until its own has been
+// handled. That stops the reads of one connection, whose sender's queue is bounded too. Membership messages have another
+// connection.
 func (r *Runtime) HandleMessage(payload []byte) {
+	r.submitMessage(payload, r.isQueueFull(len(payload)))
+}
+
+// TryHandleMessage is HandleMessage, unless that would block.
+func (r *Runtime) TryHandleMessage(payload []byte) bool {
+	if r.isQueueFull(len(payload)) {
+		return false
+	}
+	r.submitMessage(payload, false)
+	return true
+}
+
+func (r *Runtime) isQueueFull(payloadSize int) bool {
+	return r.queue.envelopeBytes.Load()+int64(payloadSize+envelopeOverhead) > maxQueuedEnvelopeBytes
+}
+
+func (r *Runtime) submitMessage(payload []byte, shouldWait bool) {
 	submit := r.queue.push
 	if len(payload) <= maxInlineMessageSize {
 		submit = r.runOrQueue
@@ -101,7 +120,7 @@ func (r *Runtime) HandleMessage(payload []byte) {
 		if findMethod(message.Method).IsDeferrable() {
 			level = background
 		}
-		r.submitEnvelope(submit, level, len(payload), func() { r.node.Network.HandleEnvelope(message) })
+		r.submitEnvelope(submit, level, len(payload), shouldWait, func() { r.node.Network.HandleEnvelope(message) })
 	default:
 		r.config.Logger.Error("discarded a peer message", "error", err)
 	}
@@ -110,12 +129,12 @@ func (r *Runtime) HandleMessage(payload []byte) {
 // An envelope takes envelopeOverhead bytes more than its payload, so at most 16,384 are queued.
 const maxQueuedEnvelopeBytes, envelopeOverhead = 16 << 20, 1 << 10
 
-// submitEnvelope blocks until handle has run if too many envelopes are queued. That stops the reads of one connection,
-// whose sender's queue is bounded too. Membership messages have another connection.
-func (r *Runtime) submitEnvelope(submit func(priority, ...func()), level priority, payloadSize int, handle func()) {
+// submitEnvelope charges the envelope to the queue until handle has run.
+func (r *Runtime) submitEnvelope(submit func(priority, ...func()), level priority, payloadSize int, shouldWait bool, handle func()) {
 	size := int64(payloadSize + envelopeOverhead)
+	r.queue.envelopeBytes.Add(size)
 	var handled chan struct{}
-	if r.queue.envelopeBytes.Add(size) > maxQueuedEnvelopeBytes {
+	if shouldWait {
 		handled = make(chan struct{})
 	}
 	submit(level, func() {

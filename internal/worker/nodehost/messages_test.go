@@ -14,12 +14,15 @@ func TestEnvelopeBacklogIsBoundedAndDelaysNoHeartbeat(t *testing.T) {
 		synctest.Wait()
 		go func() {
 			for range envelopeCount {
-				r.submitEnvelope(r.queue.push, shared, payloadSize, func() { handledCount++ })
+				r.submitEnvelope(r.queue.push, shared, payloadSize, r.isQueueFull(payloadSize), func() { handledCount++ })
 			}
 		}()
 		synctest.Wait()
 		if length, expected := r.queue.getLength(), maxQueuedEnvelopeBytes>>20+1; length != expected {
 			t.Errorf("%d envelopes are queued, expected %d", length, expected)
+		}
+		if r.TryHandleMessage([]byte{controlClass}) {
+			t.Error("TryHandleMessage took a message for a full queue, expected false")
 		}
 		r.queue.push(heartbeat, func() { countAtHeartbeat = handledCount })
 		close(release)
