@@ -5,6 +5,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
 )
 
 // Relay passes calls on to their owner, for a caller that cannot reach the owner or must reduce its load.
@@ -23,6 +24,8 @@ type Relay interface {
 	IsOwner(path object.Path) bool
 	// WaitForRingChange returns true once the worker has another epoch than epoch, or false when ctx ends.
 	WaitForRingChange(ctx context.Context, epoch uint64) bool
+	// FetchRing returns the ring of another worker, for a worker that is outside the ring.
+	FetchRing(ctx context.Context) (ring.Document, error)
 	// CallOwner passes nil for the local worker.
 	CallOwner(ctx context.Context, path object.Path, call func(remote *Remote) error) error
 }
@@ -76,6 +79,19 @@ func (h *handler) getService(ctx context.Context, caller object.Caller) Service 
 		return relayedService{service, h.config.Relay.BindRelay(caller)}
 	}
 	return service
+}
+
+// getRing passes a client's question on to a member if this worker is outside the ring, since the client may know no other.
+// Only a later epoch than the client's is returned, because any other answer would make this worker look like a member.
+func (h *handler) getRing(ctx context.Context, request *rpc.Request, in *arguments) (ring.Document, error) {
+	document, err := h.config.Service.GetRing(ctx)
+	if err == nil || in.Epoch == 0 || request.IsFromPeer() || h.config.Relay == nil {
+		return document, err
+	}
+	if fetched, fetchErr := h.config.Relay.FetchRing(ctx); fetchErr == nil && fetched.ClusterID == in.ClusterID && fetched.Epoch > in.Epoch {
+		return fetched, nil
+	}
+	return document, err
 }
 
 // NewRelayed returns a Remote on the same connections, whose worker passes calls on to their owner.

@@ -102,7 +102,7 @@ func (h *handler) serveQuery(ctx context.Context, request *rpc.Request, in *argu
 	service := h.getService(ctx, request.Caller.GetCaller())
 	switch request.Method {
 	case methodGetRing:
-		out.Ring, err = service.GetRing(ctx)
+		out.Ring, err = h.getRing(ctx, request, in)
 		out.IsStrictKey = request.Caller.GetCurrent().IsStrict
 		if out.Ring.ClusterID == in.ClusterID && out.Ring.Epoch <= in.Epoch && in.MemberDigest == hashMembers(out.Ring.Members) {
 			out.Ring.Members = nil

@@ -153,6 +153,18 @@ func (r *Router) WaitForRingChange(ctx context.Context, epoch uint64) bool {
 	return true
 }
 
+// FetchRing implements native.Relay. The router's own ring is no answer: the document can have been restored or deleted since.
+func (r *Router) FetchRing(ctx context.Context) (ring.Document, error) {
+	r.RequestRefresh()
+	source := r.selectRingSource()
+	if source == nil {
+		return ring.Document{}, errEmptyRing
+	}
+	ctx, cancel := context.WithTimeout(ctx, detourCallTimeout)
+	defer cancel()
+	return source.remote.GetRing(ctx)
+}
+
 func (r *Router) refreshFromSeed(known *table) {
 	if len(r.seeds) > 0 {
 		r.refreshFromAddress(known, r.seeds[rand.N(len(r.seeds))])

@@ -1,10 +1,8 @@
 package shutdown
 
 import (
-	"context"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
@@ -32,7 +30,7 @@ func TestDrainReportsRemovalInJSON(t *testing.T) {
 	clustertest.RequireContains(t, clustertest.RunCommand(t, cluster, "drain", "--json", cluster.Workers[1].NativeAddress), `"is_removal_confirmed":false`)
 }
 
-func TestKnownIssueDrainedEndpointNamesNoMember(t *testing.T) {
+func TestIdleClientFindsTheRingThroughADrainedWorker(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1, EmulatorArguments: clustertest.FastStoreArguments})
 	idle, err := router.Dial(t.Context(), cluster.NativeAddresses(), router.Config{
@@ -44,9 +42,7 @@ func TestKnownIssueDrainedEndpointNamesNoMember(t *testing.T) {
 	clustertest.RequireNoError(t, err)
 	clustertest.RequireNoError(t, added.WaitUntilReady(t.Context()))
 	clustertest.RunCommand(t, cluster, "drain", cluster.Workers[0].NativeAddress)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	knownissue.Check(t, idle.SyncPath(ctx, "sample/file", true) == nil, "a client finds the ring through a drained worker that still runs")
+	clustertest.RequireNoError(t, idle.SyncPath(t.Context(), "sample/file", true))
 }
 
 func TestKnownIssueEvictMissesWorkerOutsideRing(t *testing.T) {
