@@ -155,3 +155,13 @@ func (k *Key) AssumeRole(ctx context.Context, token string, duration time.Durati
 	id := fmt.Sprintf("%s.%s.%d", k.ID, role.hashTrust(role.Subjects[index]), expiry)
 	return Credentials{ID: id, Secret: role.deriveSecret(id), ExpiresAt: time.UnixMilli(expiry), Subject: subject}, nil
 }
+
+// TakeSnapshot returns a key with the fields of k, which follows no KeySet.
+func (k *Key) TakeSnapshot() *Key {
+	if k.source == nil {
+		return k
+	}
+	snapshot := *k
+	snapshot.source = nil
+	return &snapshot
+}

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/system/descriptors"
 	"github.com/loxbridge/ringcache/internal/system/rawsocket"
@@ -42,6 +44,8 @@ type serverConnection struct {
 	batch   *Buffer // nil while empty
 	// lastBatchSize is the length of the batch that was flushed last.
 	lastBatchSize int
+	// temporaryKey is nil for a static key. Otherwise request.Caller is a snapshot of checkedKey, its state at the last request.
+	temporaryKey, checkedKey *auth.Key
 	// lastBody is that of the latest stream, or nil.
 	lastBody *requestBody
 	// idleSince is when the loop last finished its buffered requests. isBusy is true from the next request on, and
@@ -54,8 +58,8 @@ type serverConnection struct {
 	// hasFlushedEarly means that a large response to that read has been written. A second one leaves the poller.
 	hasFlushedEarly bool
 
-	inlineCalls, sentBytes, unsentBytes atomic.Int64
-	isReadingPayload, isSwept           atomic.Bool
+	inlineCalls, sentBytes, unsentBytes  atomic.Int64
+	isReadingPayload, isSwept, isExpired atomic.Bool
 	// writeSequence is odd during a write.
 	writeSequence atomic.Uint64
 	// The server's sweep owns these fields.
@@ -103,10 +107,13 @@ func (c *serverConnection) addStats(stats *Stats) {
 func (c *serverConnection) serve(admitClient func(keyID string) bool) (err error) {
 	_ = c.stream.SetDeadline(time.Now().Add(handshakeTimeout)) // fails only if the stream is closed, as the next read does
 	if c.request.Caller, err = authenticateClient(c.stream, &c.server.config, admitClient); err != nil {
-		c.server.failedHandshakes.Add(1)
+		if !errors.Is(err, errExchanged) {
+			c.server.failedHandshakes.Add(1)
+		}
 		return err
 	}
 	_ = c.stream.SetDeadline(time.Time{})
+	defer c.watchExpiry()()
 	if !c.request.IsFromPeer() {
 		host, _, _ := net.SplitHostPort(c.stream.RemoteAddr().String())
 		c.request.Usage = c.server.config.Usage.NewTally(host, c.request.Caller.ID)
@@ -225,6 +232,9 @@ func (c *serverConnection) serveRequest(frame header, content []byte) {
 		c.appendToBatch(header{frameType: framePong}, nil, nil)
 		return
 	}
+	if c.closeIfKeyIsInvalid() {
+		return
+	}
 	if !c.isBusy {
 		c.isBusy, c.busySince = true, time.Now()
 		c.isRefusing = c.server.config.Overload.ShouldRefuse(c.socket.GetRaw(), c.idleSince, c.busySince)
@@ -262,6 +272,10 @@ func (c *serverConnection) serveLargeRequest(frame header) error {
 	if err != nil {
 		c.server.bufferedBytes.Add(-size)
 		return err
+	}
+	if c.closeIfKeyIsInvalid() {
+		c.server.bufferedBytes.Add(-size)
+		return net.ErrClosed
 	}
 	c.request.Now = clock.Now()
 	if frame.frameType == frameRequest {

@@ -28,6 +28,8 @@ const rolePrefix = "/"
 // 1/marginDivisor. A connection is replaced halfway to its key's expiry, so a client in use dials in between.
 const renewalDivisor, marginDivisor = 2, 16
 
+const maxDialAttempts = 3
+
 type exchangeResult struct {
 	ID, Secret string
 	// Lifetime is relative, so that the client's clock does not matter.
@@ -58,14 +60,17 @@ func NewSession(role string, getToken func() (string, error)) *Session {
 func (s *Session) dial(ctx context.Context, address string, config DialConfig) (connection net.Conn, lifetime time.Duration, err error) {
 	key := s.key.Load()
 	isUsable := key != nil && time.Until(key.expiresAt) > key.Lifetime/marginDivisor
-	if isUsable {
-		connection, err = key.dial(ctx, address, config)
-	}
-	// After a change of the role, such as a new secret, the token can still get another key.
-	if !isUsable || errors.Is(err, object.ErrAccessDenied) {
-		if key, err = s.renewKey(ctx, address, config); err == nil {
-			connection, err = key.dial(ctx, address, config)
+	// A change of the role, such as a new secret, can revoke even a key that is new. The token then gets another.
+	for range maxDialAttempts {
+		if !isUsable {
+			if key, err = s.renewKey(ctx, address, config); err != nil {
+				break
+			}
 		}
+		if connection, err = key.dial(ctx, address, config); !errors.Is(err, object.ErrAccessDenied) {
+			break
+		}
+		isUsable = false
 	}
 	if err != nil {
 		return nil, 0, err

@@ -32,6 +32,9 @@ func (*roleServer) Serve(_ context.Context, request *Request, reply *Reply) (err
 	if request.Body != nil {
 		_, err = io.Copy(io.Discard, request.Body)
 	}
+	if !request.Caller.Allows(auth.Write, "") {
+		return object.ErrAccessDenied
+	}
 	reply.Data = []byte(request.Caller.ID)
 	return err
 }
@@ -154,6 +157,24 @@ func TestKeyIsRenewedWithoutAFailedCall(t *testing.T) {
 		hasToken.Store(step.hasToken)
 		if isRenewed, err := callAtAge(step.remaining); isRenewed != step.isRenewed || !errors.Is(err, step.expected) {
 			t.Errorf("got a renewal: %t, and %v, expected %+v", isRenewed, err, step)
+		}
+	}
+}
+
+func TestConnectionIsRetiredBeforeItsKeyExpires(t *testing.T) {
+	t.Parallel()
+	s := startRoleServer(t)
+	config := newFixedSession("team", s.issuer.SignToken())
+	must.Get(0, callAsTeam(t.Context(), s.newClient(t, config), nil))
+	// Only the client takes the key for short-lived. A slow machine can need a longer time to connect with it.
+	for remaining := 100 * time.Millisecond; ; remaining *= 2 {
+		shortened, client := *config.Session.key.Load(), s.newClient(t, config)
+		shortened.Lifetime, shortened.expiresAt = 0, time.Now().Add(remaining)
+		config.Session.key.Store(&shortened)
+		must.Get(0, callAsTeam(t.Context(), client, nil))
+		if config.Session.key.Load() == &shortened {
+			waitForCondition(t, "the connection is retired", client.classes[SmallClass][0].Load().isRetired.Load)
+			return
 		}
 	}
 }
