@@ -28,7 +28,8 @@ func TestExpiryEndsConnectionsButNotAnAcceptedStream(t *testing.T) {
 		select {
 		case <-accepted:
 			client = candidate
-		case <-results:
+		case err := <-results:
+			t.Logf("a key of %s has expired too early: %v", lifetime, err)
 		}
 	}
 	waitForCondition(t, "the server has closed the idle connection", client.classes[SmallClass][0].Load().hasFailed)
