@@ -3,6 +3,7 @@ package auth
 
 import (
 	slashpath "path"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,6 +36,8 @@ type Key struct {
 	ID     string
 	Secret string
 	Grants []Grant
+	// PinGrants name the prefixes that the key may pin and unpin. They give no access.
+	PinGrants []Grant
 	// IsStrict makes every lookup and listing of the key strict.
 	IsStrict bool
 	// IsPeer means that another worker calls, with the peer secret. ID is then that of the client for which it calls, or empty.
@@ -67,6 +70,11 @@ func (k *Key) Allows(access Access, path object.Path) bool {
 		}
 	}
 	return false
+}
+
+// AllowsPin reports whether k may pin and unpin prefix. A key with write access to every bucket may, since it sets the quotas.
+func (k *Key) AllowsPin(prefix object.Path) bool {
+	return k.Allows(Write, "") || slices.ContainsFunc(k.GetCurrent().PinGrants, func(grant Grant) bool { return grant.covers(prefix) })
 }
 
 // IsGrantedDirectory reports whether path is a directory that k may read, written without its final slash, and k may not

@@ -63,7 +63,7 @@ func (s *KeySet) Replace(keys Keyring) (hasChanged bool) {
 
 func (k *Key) isEqual(other *Key) bool {
 	return other != nil && k.Secret == other.Secret && k.IsStrict == other.IsStrict && slices.Equal(k.Grants, other.Grants) &&
-		k.Role.isEqual(other.Role)
+		slices.Equal(k.PinGrants, other.PinGrants) && k.Role.isEqual(other.Role)
 }
 
 // revokedKey has no grant. It is strict so that a call which was authorized just before a revocation is no less strict than its key.

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ type keyRecord struct {
 	Secret    string   `toml:"secret"`
 	ReadOnly  []string `toml:"read-only"`
 	ReadWrite []string `toml:"read-write"`
+	Pin       []string `toml:"pin"`
 	Strict    bool     `toml:"strict"`
 }
 
@@ -112,23 +114,30 @@ func parseKey(record keyRecord) (*auth.Key, error) {
 		return nil, errors.New("the key has neither read-only nor read-write grants")
 	}
 	key := &auth.Key{ID: record.ID, Secret: record.Secret, IsStrict: record.Strict}
-	for index, text := range append(record.ReadOnly, record.ReadWrite...) {
-		grant := auth.Grant{Access: auth.Read}
-		if index >= len(record.ReadOnly) {
-			grant.Access = auth.Write
-		}
+	readGrants, readErr := parseGrants(record.ReadOnly, auth.Read)
+	writeGrants, writeErr := parseGrants(record.ReadWrite, auth.Write)
+	pinGrants, pinErr := parseGrants(record.Pin, 0)
+	key.Grants, key.PinGrants = append(readGrants, writeGrants...), pinGrants
+	if err := cmp.Or(readErr, writeErr, pinErr); err != nil {
+		return nil, err
+	}
+	return key, nil
+}
+
+func parseGrants(texts []string, access auth.Access) (grants []auth.Grant, err error) {
+	for _, text := range texts {
+		grant := auth.Grant{Access: access}
 		if text != "*" {
 			if strings.Contains(text, "*") {
 				return nil, fmt.Errorf("grant %q has a wildcard: a grant is s3://BUCKET, s3://BUCKET/PREFIX or \"*\" alone", text)
 			}
-			var err error
 			if grant.Prefix, err = ParseRemotePath(text); err != nil {
 				return nil, err
 			}
 		}
-		key.Grants = append(key.Grants, grant)
+		grants = append(grants, grant)
 	}
-	return key, nil
+	return grants, nil
 }
 
 // LoadCredentials returns the access key in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or in the AWS profile.
