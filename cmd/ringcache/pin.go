@@ -16,7 +16,7 @@ func newPinCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "pin [s3://BUCKET/PREFIX]...",
 		Short: "Preload prefixes and keep them cached, or list the pins",
-		Long: "Exempt everything under the prefixes from eviction, objects written later included, and preload it. It needs write access. " +
+		Long: "Exempt everything under the prefixes from eviction, objects written later included, and preload it. It needs a pin grant. " +
 			"If the preload fails, the pin stays. Without a prefix, list the pins.",
 	}
 	skipsPreload := command.Flags().Bool("no-preload", false, "keep only what is cached or read later")

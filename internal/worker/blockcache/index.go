@@ -25,6 +25,7 @@ type entry struct {
 	isPinned     bool
 	// hasAttributes means that the record has attributes which have not ended.
 	hasAttributes bool
+	account       accountID
 }
 
 func (e entry) isFrequent() bool { return e.hitCount >= frequentHitCount }
@@ -107,6 +108,9 @@ func (t *tier) recordHit(owner *segment, e *entry, tick uint32) {
 func (t *tier) updateUsage(e entry, sign int64) {
 	owner, size := t.slots[e.slot].Load(), sign*int64(e.size)
 	t.entryCount.Add(sign)
+	if e.account != 0 {
+		t.updateAccount(e, sign)
+	}
 	owner.liveBytes.Add(size)
 	owner.tickSum.Add(size * int64(e.tick))
 	if e.isFrequent() {

@@ -55,9 +55,13 @@ func (c *Cache) RefreshPins(ctx context.Context) error {
 
 // shouldPin reports whether a record of size bytes for key is to be pinned in t.
 func (c *Cache) shouldPin(t *tier, key Key, size int) bool {
-	pinnedCount := t.pinnedCount.Load()
-	return c.isLowestTier(t) && c.isPinned(key) && pinnedCount < t.entryLimit.Load()*MaxPinnedPercent/100 &&
-		t.pinnedBytes.Load()+pinnedCount*pinnedEntryOverhead+int64(size) <= t.limit.Load()/100*MaxPinnedPercent
+	if !c.isLowestTier(t) || !c.isPinned(key) {
+		return false
+	}
+	pinnedCount, plan := t.pinnedCount.Load(), t.getPlan()
+	id := plan.findAccount(key.Path)
+	return t.fitsPinQuota(plan, id, int64(size)) && pinnedCount < t.entryLimit.Load()*MaxPinnedPercent/100 &&
+		t.pinnedBytes.Load()+pinnedCount*pinnedEntryOverhead+int64(size) <= t.getPinnableBytes(plan, id)
 }
 
 // reservePin is shouldPin for a record that is about to be written. It counts the other writes in progress, which would
@@ -77,7 +81,7 @@ func (c *Cache) reservePin(t *tier, key Key, size int) bool {
 // putAndPin stores a record in t. If the rules change meanwhile, their walk can miss the record, so it is updated here.
 func (c *Cache) putAndPin(t *tier, stored content, admission Admission, check attributeCheck) error {
 	key, prefixes, isHeld := stored.header.key(), c.pinnedPrefixes.Load(), c.isHeld.Load()
-	isPinned := c.reservePin(t, key, stored.getSize())
+	rules, isPinned := t.getPlan().ruleSet, c.reservePin(t, key, stored.getSize())
 	if isPinned {
 		defer t.reservedPinBytes.Add(-int64(stored.getSize()))
 	}
@@ -87,6 +91,9 @@ func (c *Cache) putAndPin(t *tier, stored content, admission Admission, check at
 	err := t.put(key.hash(), stored, admission, isPinned, check)
 	if !isPinned && c.isLowestTier(t) && c.isPinned(key) {
 		c.refusedPinCount.Add(1)
+	}
+	if rules != t.getPlan().ruleSet {
+		t.assignAccount(key)
 	}
 	if prefixes != c.pinnedPrefixes.Load() || isHeld != c.isHeld.Load() {
 		c.updatePin(t, key, false)
@@ -113,9 +120,9 @@ func (c *Cache) updatePins(ctx context.Context) error {
 	return nil
 }
 
-// updatePinsOfTier leaves a disk that hangs to repairPins.
+// updatePinsOfTier also updates the accounts. It leaves a disk that hangs to repairPins.
 func (c *Cache) updatePinsOfTier(ctx context.Context, t *tier) error {
-	err := t.walk(ctx, func(Key) bool { return true }, func(found listedRecord) { c.updatePin(t, found.Key, false) })
+	err := t.walkAndAssign(ctx, func(key Key) { c.updatePin(t, key, false) })
 	if !errors.Is(err, errDiskHangs) {
 		return err
 	}
@@ -126,7 +133,7 @@ func (c *Cache) updatePinsOfTier(ctx context.Context, t *tier) error {
 
 func (c *Cache) updatePin(t *tier, key Key, isAccess bool) {
 	t.updateEntry(key.hash(), func(e *entry) bool {
-		e.isPinned = (e.isPinned && c.isPinned(key)) || c.shouldPin(t, key, int(e.size))
+		e.isPinned = (e.isPinned && c.isPinned(key) && t.fitsPinQuota(t.getPlan(), e.account, 0)) || c.shouldPin(t, key, int(e.size))
 		if isAccess {
 			e.tick = t.tick.Load()
 		}

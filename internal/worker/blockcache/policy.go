@@ -148,7 +148,7 @@ func (s *segment) getMeanTick() float64 {
 	return float64(s.tickSum.Load()) / float64(max(s.liveBytes.Load(), 1))
 }
 
-// sampleVictimLocked returns nil if every segment is pinned. It prefers segments that are old or mostly garbage.
+// sampleVictimLocked returns nil if every segment is pinned or reserved. It prefers segments that are old or mostly garbage.
 func (t *tier) sampleVictimLocked(isProtecting bool) (victim *segment) {
 	now, bestScore := float64(t.tick.Load()), 0.0
 	randomCount := 0
@@ -162,7 +162,7 @@ func (t *tier) sampleVictimLocked(isProtecting bool) (victim *segment) {
 			s = t.segments[t.sampler.Uint64()%uint64(len(t.segments))]
 		}
 		length, frequentBytes := float64(max(s.length, 1)), float64(s.frequentBytes.Load())
-		if float64(s.pinnedBytes.Load()) > length*7/8 {
+		if float64(s.pinnedBytes.Load()) > length*7/8 || t.isReservedSegmentLocked(s) {
 			continue
 		}
 		idleTicks := max(now-s.getMeanTick(), 0)
@@ -180,6 +180,7 @@ func (t *tier) sampleVictimLocked(isProtecting bool) (victim *segment) {
 // evictOneLocked reports whether it found a segment to evict.
 func (t *tier) evictOneLocked(isProven bool) bool {
 	t.history.resize(t.entryCount.Load(), t.limit.Load(), t.entryLimit.Load())
+	t.updateReserveScaleLocked()
 	isProtecting := !isProven && t.frequentBytes.Load() <= t.limit.Load()/4
 	var victim *segment
 	if t.writtenBytes > t.limit.Load()/writtenDivisor {
@@ -196,7 +197,12 @@ func (t *tier) evictOneLocked(isProven bool) bool {
 	now := t.tick.Load()
 	recentTick := (victim.getMeanTick() + float64(now)) / 2
 	t.evictLocked(victim, func(entries []hashedEntry) []hashedEntry {
+		var reserved []hashedEntry
 		entries = slices.DeleteFunc(entries, func(e hashedEntry) bool {
+			if !e.isPinned && t.isReservedLocked(e.account, victim.liveBytes.Load()) {
+				reserved = append(reserved, e)
+				return true
+			}
 			isProtected := isProtecting && e.isFrequent() && now-e.tick < protectionTicks
 			isRecent := e.hitCount > 0 && float64(e.tick) > recentTick
 			return !e.isPinned && (victim.stream == windowStream || (!isProtected && !isRecent))
@@ -204,12 +210,12 @@ func (t *tier) evictOneLocked(isProven bool) bool {
 		slices.SortFunc(entries, func(a, b hashedEntry) int { return cmp.Compare(b.hitCount, a.hitCount) })
 		// Copying at most half of a segment bounds the write amplification at two.
 		remainingBytes := victim.length/2 - int(victim.pinnedBytes.Load())
-		return slices.DeleteFunc(entries, func(e hashedEntry) bool {
+		return append(slices.DeleteFunc(entries, func(e hashedEntry) bool {
 			if !e.isPinned {
 				remainingBytes -= int(e.size)
 			}
 			return !e.isPinned && remainingBytes < 0
-		})
+		}), reserved...)
 	})
 	return true
 }

@@ -46,6 +46,8 @@ type segment struct {
 
 	referenceCount atomic.Int32
 	isEvicted      atomic.Bool
+	// account is the accountID of the records, or 0 if they have several.
+	account atomic.Uint32
 	// Totals over the entries that point here. tickSum is weighted by size.
 	liveBytes, tickSum, frequentBytes, pinnedBytes atomic.Int64
 
@@ -179,13 +181,13 @@ func (t *tier) closeLocked(s *segment) {
 }
 
 // selectOpenLocked returns the segment for a record, or nil if it needs a new one. It closes those without room for it.
-func (t *tier) selectOpenLocked(stream stream, recordSize int) (selected *segment) {
+func (t *tier) selectOpenLocked(stream stream, id accountID, recordSize int) (selected *segment) {
 	isDirect, openCount := t.isDirect(recordSize), 0
 	t.open = slices.DeleteFunc(t.open, func(s *segment) bool {
-		if s.stream != stream || s.isDirect != isDirect {
+		if s.stream != stream || s.isDirect != isDirect || s.getAccount() != id {
 			return false
 		}
-		if s.length+t.getStoredSize(recordSize) > t.segmentCapacity {
+		if s.length+t.getStoredSize(recordSize) > t.getSegmentLimit(id) {
 			t.medium.closeSegment(s)
 			return true
 		}
@@ -204,22 +206,25 @@ func (t *tier) selectOpenLocked(stream stream, recordSize int) (selected *segmen
 	return selected
 }
 
-// isBeingWrittenLocked reports whether s has a write in progress, or is the first choice for the next one.
+// isBeingWrittenLocked reports whether s has a write in progress, or is the first choice for the next one without an account.
+// The open segment of an idle account must age like any other.
 func (t *tier) isBeingWrittenLocked(s *segment) bool {
-	first := slices.IndexFunc(t.open, func(other *segment) bool { return other.stream == s.stream && other.isDirect == s.isDirect })
+	first := slices.IndexFunc(t.open, func(other *segment) bool {
+		return other.stream == s.stream && other.isDirect == s.isDirect && other.getAccount() == 0
+	})
 	return s.writerCount.Load() > 0 || (first >= 0 && t.open[first] == s)
 }
 
 // reserveLocked returns space for a record, and a reference to its segment. The caller calls segment.endWrite.
 func (t *tier) reserveLocked(stream stream, hash uint64, stored content) (s *segment, offset int, err error) {
-	size := stored.getSize()
+	size, id := stored.getSize(), t.findAccount(stored)
 	isLarge := size > t.largeRecordSize
 	if stored.buffer != nil && stored.buffer.tier == t {
 		s = stored.buffer
 		s.length = 0
 		t.attachLocked(s, stream)
 	} else if !isLarge {
-		s = t.selectOpenLocked(stream, size)
+		s = t.selectOpenLocked(stream, id, size)
 	}
 	if s == nil {
 		if s, err = t.addSegmentLocked(stream, func(s *segment) error {
@@ -231,6 +236,9 @@ func (t *tier) reserveLocked(stream stream, hash uint64, stored content) (s *seg
 		if !isLarge {
 			t.open = append(t.open, s)
 		}
+	}
+	if len(s.hashes) == 0 {
+		t.setAccountLocked(s, id)
 	}
 	offset = s.length
 	s.length += t.getStoredSize(size)

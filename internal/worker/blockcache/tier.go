@@ -11,7 +11,7 @@ import (
 // keeping. Nothing is overwritten in place, so a reader needs only a reference to the segment, and there is no
 // fragmentation to keep memory from being returned.
 //
-// Lock order: tier.mu, then shard.mu, then tier.slotsMu. A hit takes one shard.mu and nothing else.
+// Lock order: a disk's tier.mu, the memory's tier.mu, then shard.mu, then tier.slotsMu. A hit takes one shard.mu and nothing else.
 // The disk tier's mu is held during file operations, which can hang, so no read may wait for it.
 // An attributeCheck can take a shard.mu of the disk tier under one of the memory tier.
 type tier struct {
@@ -40,6 +40,8 @@ type tier struct {
 
 	// reservedPinBytes counts the pinned records that are being written.
 	reservedPinBytes atomic.Int64
+
+	accounts accountTable
 
 	// maintenance times each step of a walk.
 	maintenance operationTimer
@@ -120,9 +122,9 @@ func newTier(medium medium, limit int64, segmentCapacity, largeRecordSize int) *
 
 // put stores a record, unless the admission policy rejects it.
 func (t *tier) put(hash uint64, stored content, admission Admission, isPinned bool, check attributeCheck) error {
-	header, size := stored.header, stored.getSize()
+	header, size, id := stored.header, stored.getSize(), t.findAccount(stored)
 	t.mu.Lock()
-	stream, isProven := t.admitLocked(hash, size, admission)
+	stream, isProven := t.admitForAccountLocked(id, hash, size, admission)
 	if isPinned {
 		stream = pinnedStream
 	}
@@ -134,11 +136,15 @@ func (t *tier) put(hash uint64, stored content, admission Admission, isPinned bo
 		}
 	}
 	byteCount := int64(t.getStoredSize(size)) + t.medium.getRecordOverhead(header) + segmentOverhead
-	if (stream == writtenStream && !t.evictUnusedLocked(byteCount)) || !t.evictUntilFitsLocked(byteCount, isProven) {
+	if !t.fitQuotaLocked(id, size, stream) || (stream == writtenStream && !t.evictUnusedLocked(byteCount)) || !t.evictUntilFitsLocked(byteCount, isProven) {
 		t.mu.Unlock()
 		return errNoSpace
 	}
 	s, offset, err := t.reserveLocked(stream, hash, stored)
+	if id != 0 {
+		t.accounts.totals[id].bytes.Add(int64(size))
+		defer t.accounts.totals[id].bytes.Add(-int64(size))
+	}
 	t.mu.Unlock()
 	if err != nil {
 		return err
@@ -150,7 +156,7 @@ func (t *tier) put(hash uint64, stored content, admission Admission, isPinned bo
 		t.retire(s)
 		return err
 	}
-	written := entry{slot: s.slot, offset: uint32(offset), size: uint32(size), tick: t.tick.Load(), isPinned: isPinned}
+	written := entry{slot: s.slot, offset: uint32(offset), size: uint32(size), tick: t.tick.Load(), isPinned: isPinned, account: id}
 	previous, replaced := t.publish(hash, written, s, check)
 	s.endWrite()
 	if replaced != nil {
@@ -202,7 +208,7 @@ func (t *tier) evictUntilFitsLocked(byteCount int64, isProven bool) bool {
 	return true
 }
 
-// trim evicts until the tier is within its limits. Pinned segments go last.
+// trim evicts until the tier is within its limits. Pinned and reserved segments go last.
 func (t *tier) trim() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -244,13 +250,16 @@ func (t *tier) evictLocked(s *segment, selectSurvivors func([]hashedEntry) []has
 		}
 	}
 	for _, hash := range s.hashes {
+		var evicted entry
 		t.updateEntry(hash, func(e *entry) bool {
-			if e.slot == s.slot && s.stream != windowStream {
-				t.history.recordAccess(hash, e.tick)
-				t.evictionCount.Add(1)
+			if e.slot == s.slot {
+				evicted = *e
 			}
 			return e.slot != s.slot
 		})
+		if evicted.size > 0 {
+			t.finishEvictionLocked(s, hash, evicted)
+		}
 	}
 	s.Release()
 }
@@ -278,7 +287,8 @@ func (t *tier) moveLocked(source *segment, survivor hashedEntry) {
 	}
 	t.updateEntry(survivor.hash, func(e *entry) bool {
 		if e.hasLocation(survivor.entry) {
-			e.slot, e.offset = target.slot, uint32(offset)
+			// A walk that assigns accounts can miss target.
+			e.slot, e.offset, e.account = target.slot, uint32(offset), t.findAccount(stored)
 		}
 		return true
 	})

@@ -41,6 +41,11 @@ func (t *tier) hasEntry(s *segment, matches func(entry) bool) bool {
 	return false
 }
 
+// isKeptLocked reports whether e, an entry in s, is pinned or reserved.
+func (t *tier) isKeptLocked(s *segment, e entry) bool {
+	return e.isPinned || t.isReservedLocked(e.account, s.liveBytes.Load())
+}
+
 // findUnreadLocked returns the oldest segment of written blocks that have had no hit, or nil.
 func (t *tier) findUnreadLocked() *segment {
 	for t.written.Len() > 0 {
@@ -48,7 +53,7 @@ func (t *tier) findUnreadLocked() *segment {
 		if s.writerCount.Load() > 0 {
 			return nil
 		}
-		if !t.hasEntry(s, func(e entry) bool { return e.hitCount > 0 || e.isPinned }) {
+		if !t.hasEntry(s, func(e entry) bool { return e.hitCount > 0 || t.isKeptLocked(s, e) }) {
 			return s
 		}
 		t.unlistWrittenLocked(s)
@@ -67,7 +72,7 @@ func (t *tier) unlistWrittenLocked(s *segment) {
 func (t *tier) findUnusedLocked() *segment {
 	idleTick := t.idleTick.Load()
 	victim := t.sampleVictimLocked(false)
-	if victim != nil && victim.writerCount.Load() == 0 && !t.hasEntry(victim, func(e entry) bool { return e.tick >= idleTick || e.isPinned }) {
+	if victim != nil && victim.writerCount.Load() == 0 && !t.hasEntry(victim, func(e entry) bool { return e.tick >= idleTick || t.isKeptLocked(victim, e) }) {
 		return victim
 	}
 	return t.findUnreadLocked()
@@ -75,6 +80,7 @@ func (t *tier) findUnusedLocked() *segment {
 
 // evictUnusedLocked reports whether byteCount more bytes fit.
 func (t *tier) evictUnusedLocked(byteCount int64) bool {
+	t.updateReserveScaleLocked()
 	for t.isFull(byteCount) {
 		victim := t.findUnusedLocked()
 		if victim == nil {

@@ -41,7 +41,7 @@ func (s *Service) startPrefetch(ctx context.Context, request *native.BlockReques
 		}
 		trimToWholeBlocks(request)
 	}
-	if s.speculation.isPaused() || !s.skipPresentBlocks(request) || !s.speculation.prefetchSlots.TryAcquire(1) {
+	if s.speculation.isPaused(s.cache.FindQuotaIndex(request.Path)) || !s.skipPresentBlocks(request) || !s.speculation.prefetchSlots.TryAcquire(1) {
 		return
 	}
 	release := func() { s.speculation.prefetchSlots.Release(1) }
@@ -220,8 +220,9 @@ func (s *Service) releaseUnneeded(
 	}
 	blockLimit := int64(native.BlocksPerRun)
 	if admission == blockcache.AdmitByPolicy {
-		s.speculation.recordMiss(hashBlockVersion(request.Path, request.Version, index), s.cache)
-		blockLimit = s.speculation.getFetchBlockLimit()
+		quotaIndex := s.cache.FindQuotaIndex(request.Path)
+		s.speculation.recordMiss(hashBlockVersion(request.Path, request.Version, index), quotaIndex, s.cache)
+		blockLimit = s.speculation.getFetchBlockLimit(quotaIndex)
 	}
 	first, end := index, index
 	for end < min(limit, index+blockLimit, base+int64(len(claimed))) && !isCached[end-runStart] {

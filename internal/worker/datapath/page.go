@@ -91,7 +91,7 @@ func (s *Service) readPages(ctx context.Context, request *native.BlockRequest, f
 }
 
 func (s *Service) prefetchPages(ctx context.Context, request *native.BlockRequest, first, end int64) {
-	if !s.speculation.isPaused() && !s.isCached(request.Path, request.Version, request.Offset/native.BlockSize) {
+	if !s.speculation.isPaused(s.cache.FindQuotaIndex(request.Path)) && !s.isCached(request.Path, request.Version, request.Offset/native.BlockSize) {
 		_, _ = s.joinPageFlights(ctx, request, first, end) // The read reports any failure.
 	}
 }

@@ -22,8 +22,9 @@ const (
 // for their read-ahead, such blocks would evict each other unread, and each would be fetched several times.
 type speculation struct {
 	// unread has the hashes of blocks that were fetched ahead and not yet read. A collision overwrites one.
-	unread      [1 << 12]atomic.Uint64
-	pausedUntil atomic.Int64
+	unread [1 << 12]atomic.Uint64
+	// pausedUntil is by quota index. A quota that is too small for its readers pauses only them.
+	pausedUntil [blockcache.MaxCapacityRuleCount + 1]atomic.Int64
 	// prefetchSlots leaves half of Service.streamSlots to the fetches that requests wait for.
 	prefetchSlots *semaphore.Weighted
 	wastedCount   atomic.Int64
@@ -38,21 +39,23 @@ func (s *speculation) recordRead(hash uint64) bool {
 }
 
 // recordMiss is called for a block that is not cached. It pauses only if cache cannot make more room for read-ahead.
-func (s *speculation) recordMiss(hash uint64, cache *blockcache.Cache) {
+func (s *speculation) recordMiss(hash uint64, quotaIndex uint8, cache *blockcache.Cache) {
 	if !s.recordRead(hash) {
 		return
 	}
 	s.wastedCount.Add(1)
-	if !cache.GrowWindow() {
-		s.pausedUntil.Store(int64(clock.Now().Add(speculationPause)))
+	if quotaIndex != 0 || !cache.GrowWindow() {
+		s.pausedUntil[quotaIndex].Store(int64(clock.Now().Add(speculationPause)))
 	}
 }
 
-func (s *speculation) isPaused() bool { return int64(clock.Now()) < s.pausedUntil.Load() }
+func (s *speculation) isPaused(quotaIndex uint8) bool {
+	return int64(clock.Now()) < max(s.pausedUntil[0].Load(), s.pausedUntil[quotaIndex].Load())
+}
 
 // getFetchBlockLimit returns the most blocks that one store request may fetch now.
-func (s *speculation) getFetchBlockLimit() int64 {
-	if s.isPaused() {
+func (s *speculation) getFetchBlockLimit(quotaIndex uint8) int64 {
+	if s.isPaused(quotaIndex) {
 		return pausedFetchBlocks
 	}
 	return native.BlocksPerRun

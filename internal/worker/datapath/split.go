@@ -90,9 +90,9 @@ func (s *Service) fetchParts(ctx context.Context, request *native.BlockRequest, 
 func (s *Service) getObservedBlockLimit(selected object.Range) int64 {
 	isLong := !selected.IsSet || selected.Length < 0 || selected.Length > native.RunSize
 	if isLong && s.canSplit() {
-		return min(maxUnsplitBlocks, s.speculation.getFetchBlockLimit())
+		return min(maxUnsplitBlocks, s.speculation.getFetchBlockLimit(0))
 	}
-	return s.speculation.getFetchBlockLimit()
+	return s.speculation.getFetchBlockLimit(0)
 }
 
 // shouldOmitData reports whether a Read returns before block 0 has arrived, so that its caller starts the other fetches sooner.

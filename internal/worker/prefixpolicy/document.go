@@ -21,7 +21,7 @@ const (
 	// ObjectName is the name of the Document under the control prefix.
 	ObjectName = "policy.json"
 	// FormatVersion must increase with each new field, because a worker that rewrites the Document would drop that field.
-	FormatVersion = 2
+	FormatVersion = 3
 	// MaxPinCount is the limit on pinned prefixes.
 	MaxPinCount = 1024
 )
@@ -45,6 +45,9 @@ type Rule struct {
 	// Staleness, such as "1h30m", or else IsImmutable is the field for freshness.
 	Staleness   string `json:"staleness,omitempty"`
 	IsImmutable bool   `json:"immutable,omitempty"`
+	// QuotaBytes bounds the cached bytes under the prefix in the whole cluster, and ReserveBytes of them are not evicted for others.
+	QuotaBytes   int64 `json:"quota_bytes,omitempty"`
+	ReserveBytes int64 `json:"reserve_bytes,omitempty"`
 }
 
 // escapedPrefix is a prefix as in the path of a URL. JSON text must be UTF-8, and a key need not be.
@@ -89,7 +92,7 @@ func decodeDocument(data []byte) (document Document, err error) {
 			document.FreshnessVersion = max(document.FreshnessVersion, 1)
 		}
 	}
-	return document, nil
+	return document, document.validateCapacity()
 }
 
 // clone returns a copy that can be edited.

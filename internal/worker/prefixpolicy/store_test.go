@@ -147,12 +147,14 @@ func TestPinBeyondTheLimitChangesNothing(t *testing.T) {
 
 func TestUnreadableDocumentIsNotOverwritten(t *testing.T) {
 	for content, cause := range map[string]string{
-		`{"format_version":3,"rules":[]}`:                              "format_version is 3, expected 2",
-		`{"format_version":2,"rules":{"bucket/":{"staleness":"25h"}}}`: "expected 0 to 24h",
-		`{"format_version":2,"rules":{"bucket/":{"staleness":"1"}}}`:   "missing unit",
-		`{"format_version":1,"rules":{"b/":{"quota":1}}}`:              `unknown field "quota"`,
-		`{"format_version":1,"rules":{"b/%zz":{"pin":true}}}`:          "no valid prefix",
-		`{"format_version":1,`:                                         "unexpected end",
+		`{"format_version":4,"rules":[]}`:                                         "format_version is 4, expected 3",
+		`{"format_version":3,"rules":{"b/":{"quota_bytes":-1}}}`:                  "no negative size",
+		`{"format_version":3,"rules":{"b/":{"quota_bytes":1,"reserve_bytes":2}}}`: "no reserve above the quota",
+		`{"format_version":2,"rules":{"bucket/":{"staleness":"25h"}}}`:            "expected 0 to 24h",
+		`{"format_version":2,"rules":{"bucket/":{"staleness":"1"}}}`:              "missing unit",
+		`{"format_version":1,"rules":{"b/":{"quota":1}}}`:                         `unknown field "quota"`,
+		`{"format_version":1,"rules":{"b/%zz":{"pin":true}}}`:                     "no valid prefix",
+		`{"format_version":1,`:                                                    "unexpected end",
 	} {
 		objects := &controlObject{data: []byte(content), etag: object.ParseETag("first")}
 		if err := setPinned(t, objects, true, "bucket/a/"); !strings.Contains(fmt.Sprint(err), cause) || objects.writeCount > 0 {

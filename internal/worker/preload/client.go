@@ -132,7 +132,7 @@ func callAnyWorker[Response any](
 	return response, err
 }
 
-// SetPinned pins or unpins prefixes on every worker. It needs write access, and loads nothing.
+// SetPinned pins or unpins prefixes on every worker. It needs a pin grant, and loads nothing.
 func SetPinned(ctx context.Context, workers *router.Router, prefixes []object.Path, isPinned bool) error {
 	if len(prefixes) > prefixpolicy.MaxPinCount {
 		return object.ErrInvalidArgument.Withf("%d prefixes were given, the limit is %d", len(prefixes), prefixpolicy.MaxPinCount)

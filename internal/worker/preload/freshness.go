@@ -82,11 +82,21 @@ type freshnessRequest struct {
 	Rule *freshness.Rule
 }
 
-func (s *Service) serveSetFreshness(ctx context.Context, caller *auth.Key, request freshnessRequest) (struct{}, error) {
+func authorizeRuleChange(caller *auth.Key, prefix object.Path) error {
 	if !caller.Allows(auth.Write, "") {
-		return struct{}{}, object.ErrAccessDenied.Withf("access key ID %q has no read-write grant for every bucket, which a change of a rule needs", caller.ID)
+		return object.ErrAccessDenied.Withf("access key ID %q has no read-write grant for every bucket, which a change of a rule needs", caller.ID)
 	}
-	err := request.Prefix.ValidatePrefix()
+	return prefix.ValidatePrefix()
+}
+
+// isRuleVisible reports whether the rule of prefix applies to a path which caller may read.
+func isRuleVisible(caller *auth.Key, prefix object.Path) bool {
+	containsGrant := slices.ContainsFunc(caller.GetCurrent().Grants, func(grant auth.Grant) bool { return grant.Prefix.HasPrefix(prefix) })
+	return containsGrant || caller.Allows(auth.Read, prefix)
+}
+
+func (s *Service) serveSetFreshness(ctx context.Context, caller *auth.Key, request freshnessRequest) (struct{}, error) {
+	err := authorizeRuleChange(caller, request.Prefix)
 	if err == nil && request.Rule != nil {
 		request.Rule.Prefix = request.Prefix
 		err = request.Rule.Validate()
@@ -102,16 +112,12 @@ func (s *Service) serveSetFreshness(ctx context.Context, caller *auth.Key, reque
 	return struct{}{}, err
 }
 
-// serveListFreshness returns the rules that apply to a path which the caller may read.
 func (s *Service) serveListFreshness(ctx context.Context, caller *auth.Key, readsStore bool) (_ []freshness.Rule, err error) {
 	policy := s.pins.protocol.GetPolicy()
 	if readsStore {
 		policy, err = s.pins.readFreshness(ctx)
 	}
-	return slices.DeleteFunc(slices.Clone(policy.GetRules()), func(rule freshness.Rule) bool {
-		containsGrant := slices.ContainsFunc(caller.GetCurrent().Grants, func(grant auth.Grant) bool { return grant.Prefix.HasPrefix(rule.Prefix) })
-		return !containsGrant && !caller.Allows(auth.Read, rule.Prefix)
-	}), err
+	return slices.DeleteFunc(slices.Clone(policy.GetRules()), func(rule freshness.Rule) bool { return !isRuleVisible(caller, rule.Prefix) }), err
 }
 
 func (s *Service) registerFreshnessCalls(server *native.Server) {

@@ -62,27 +62,45 @@ func (s *Service) pollPinsPeriodically(ctx context.Context) {
 	}
 }
 
-// applyPins pins and unpins the cached blocks by the latest policy.
+// applyPins applies the pins, quotas and reserves of the latest policy to the cached blocks.
 func (s *Service) applyPins(ctx context.Context) error {
 	if err := s.walkSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.walkSlot.Release(1)
 	s.pins.updateProtocol()
-	prefixes := s.pins.GetPrefixes()
-	if slices.Equal(prefixes, s.appliedPrefixes) {
-		return nil
+	// The policy is in force, so the blocks must follow even if the caller has left.
+	ctx, prefixes := context.WithoutCancel(ctx), s.pins.GetPrefixes()
+	if err := s.applyCapacityLocked(ctx); err != nil || slices.Equal(prefixes, s.appliedPrefixes) {
+		return err
 	}
 	s.appliedPrefixes = prefixes
-	// The policy is in force, so the blocks must follow even if the caller has left.
-	return s.cache.SetPinnedPrefixes(context.WithoutCancel(ctx), prefixes)
+	return s.cache.SetPinnedPrefixes(ctx, prefixes)
 }
 
-func (s *Service) serveRefreshPins(ctx context.Context, _ *auth.Key, _ struct{}) (struct{}, error) {
-	if err := s.pins.policy.Refresh(ctx); err != nil {
-		return struct{}{}, err
+func (s *Service) serveRefreshPins(ctx context.Context, _ *auth.Key, _ struct{}) (areReservesReduced bool, err error) {
+	if err = s.pins.policy.Refresh(ctx); err == nil {
+		err = s.applyPins(ctx)
 	}
-	return struct{}{}, s.applyPins(ctx)
+	return s.cache.AreReservesReduced(), err
+}
+
+// refreshMembers returns once every member has applied the store's policy.
+func (s *Service) refreshMembers(ctx context.Context) (areReservesReduced bool, _ error) {
+	members := s.workers.Ring().Members
+	results := make([]bool, len(members))
+	if err := callMembers(ctx, members, func(ctx context.Context, index int, address string) (err error) {
+		if remote := s.workers.GetRemote(address); remote != nil {
+			results[index], err = native.CallMethod[bool](ctx, remote, refreshPinsCall, struct{}{})
+			return err
+		}
+		err = s.applyPins(ctx) // address is this worker's.
+		results[index] = s.cache.AreReservesReduced()
+		return err
+	}); err != nil {
+		return false, toObjectError(err)
+	}
+	return slices.Contains(results, true), nil
 }
 
 type pinRequest struct {
@@ -93,8 +111,11 @@ type pinRequest struct {
 // servePin returns once the store has the change, and every member has applied it.
 func (s *Service) servePin(ctx context.Context, caller *auth.Key, request pinRequest) (struct{}, error) {
 	for _, prefix := range request.Prefixes {
-		if err := native.AuthorizePrefix(caller, auth.Write, prefix); err != nil {
+		if err := native.AuthorizePrefix(caller, auth.Read, prefix); err != nil {
 			return struct{}{}, err
+		}
+		if !caller.AllowsPin(prefix) {
+			return struct{}{}, object.ErrAccessDenied.Withf("access key ID %q has no pin grant for %q in the keys file", caller.ID, prefix)
 		}
 	}
 	edit := func(document *prefixpolicy.Document) error {
@@ -103,18 +124,8 @@ func (s *Service) servePin(ctx context.Context, caller *auth.Key, request pinReq
 	if err := s.pins.policy.Update(ctx, edit); err != nil {
 		return struct{}{}, err
 	}
-	err := callMembers(ctx, s.workers.Ring().Members, func(ctx context.Context, _ int, address string) error {
-		remote := s.workers.GetRemote(address)
-		if remote == nil { // address is this worker's
-			return s.applyPins(ctx)
-		}
-		_, err := native.CallMethod[struct{}](ctx, remote, refreshPinsCall, struct{}{})
-		return err
-	})
-	if err != nil {
-		return struct{}{}, toObjectError(err)
-	}
-	return struct{}{}, nil
+	_, err := s.refreshMembers(ctx)
+	return struct{}{}, err
 }
 
 func (s *Service) serveListPins(ctx context.Context, caller *auth.Key, _ struct{}) ([]object.Path, error) {

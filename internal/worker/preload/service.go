@@ -1,4 +1,4 @@
-// Package preload lets operators load, evict, pin and measure cached data, and set its freshness rules. Service runs on
+// Package preload lets operators load, evict, pin and measure cached data, and set the rules of prefixes. Service runs on
 // each worker, and the other functions drive every worker from a client. Object bytes never pass through that client.
 package preload
 
@@ -42,6 +42,8 @@ type Service struct {
 	walkSlot *semaphore.Weighted
 	// appliedPrefixes are the pins of the cache. walkSlot guards them.
 	appliedPrefixes []object.Path
+	// share is the last result of getShare. walkSlot guards it.
+	share float64
 	// searchedRefusalCount is the cache's count of refused pins at the last search for deleted objects.
 	searchedRefusalCount atomic.Int64
 
@@ -55,7 +57,7 @@ func StartService(
 ) *Service {
 	s := &Service{
 		reads: reads, cache: cache, workers: workers, pins: pins, loadSlots: semaphore.NewWeighted(loadSlots),
-		walkSlot: semaphore.NewWeighted(1), appliedPrefixes: pins.GetPrefixes(), getDiskStallTime: cache.GetDiskStallTime,
+		walkSlot: semaphore.NewWeighted(1), appliedPrefixes: pins.GetPrefixes(), getDiskStallTime: cache.GetDiskStallTime, share: 1,
 	}
 	native.RegisterMethod(server, loadCall, auth.Read, withDiskTimeout(s, s.serveLoad))
 	native.RegisterMethod(server, usageCall, auth.Read, withDiskTimeout(s, s.serveUsage))
@@ -63,11 +65,14 @@ func StartService(
 	native.RegisterMethod(server, pinCall, auth.Read, withDiskTimeout(s, s.servePin))
 	native.RegisterMethod(server, listPinsCall, auth.Read, s.serveListPins)
 	native.RegisterMethod(server, refreshPinsCall, native.PeerOnly, withDiskTimeout(s, s.serveRefreshPins))
+	native.RegisterMethod(server, setCapacityCall, auth.Read, withDiskTimeout(s, s.serveSetCapacity))
+	native.RegisterMethod(server, listCapacityCall, auth.Read, s.serveListCapacity)
 	s.registerFreshnessCalls(server)
 	var ctx context.Context
 	ctx, s.cancel = context.WithCancel(context.Background())
 	s.background.Go(func() { s.pollPinsPeriodically(ctx) })
 	s.background.Go(func() { s.freePinnedSpacePeriodically(ctx) })
+	s.background.Go(func() { s.followRingPeriodically(ctx) })
 	return s
 }
 
