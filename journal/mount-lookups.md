@@ -91,3 +91,23 @@ beside it, and then deletes in the latter. The order itself stays wrong, and is 
 
 [A check](bugs/check-of-the-streaming-mount.md) widened the copy to directories of one depth, and to a victim that is renamed first. A sort across depths still gets none. One rule for the whole mount would close that, and
 be shorter: copy whatever follows any recently sampled directory. But `rm -r` examines each directory, so a job that examines its dataset once per epoch would keep every rotated checkpoint for 7 days. That was not built.
+
+## One rule for wrong orders
+
+The two rules above (one parent; one depth within a minute) left a loss for each sort that they had not foreseen: across depths, stats a minute apart, a delete over 15 minutes after the sort, two sampled
+siblings, and a full table. Each guessed which times a program had compared, which FUSE does not show. Both are deleted.
+
+**A delete keeps a copy if the mount has reported a sampled time since the file was written, for a directory that does not contain the file.** It has no timeout, and needs no record of the victim.
+"Since" has 15 minutes of slack, for the files that an unfinished checkpoint gains after the sort, and for the store's clock. A rename gives a file a new Last-Modified, so a rename that would end
+the protection makes the copy itself. The state is 16 paths and times. The code went from 151 lines to 60.
+
+| Option | Verdict |
+|---|---|
+| Report the sample's own time, which is never too new | The victim is then always the sampled directory, so the rule is local. But an ingest directory would seem unchanged forever, and a cleanup by age would delete it. Rejected again. |
+| Copy every delete from the first sampled `stat` on | It needs no slack. But one `ls` of a dataset would cost a copy of every temporary file until the unmount. Rejected. |
+| Spare files that precede the sample | A victim is a whole directory, whose older files are lost with it. That needs the reported times of all ancestors, which were the special cases. Rejected. |
+
+**Cost.** A job that examines a large dataset once pays for the files that exist by then. One that does so each epoch, on the mount of its checkpoints, keeps each rotated checkpoint for 7 days, and so does a rotation
+of checkpoints that are themselves sampled. `rm -r` of one large directory takes no copy. Not covered: a delete through another client than the mount that gave the times, and an overwrite.
+
+`misordered-rotation` required that an older sibling got no copy, which this rule gives up. It now requires copies at three depths and after two renames, and none before the `stat` or inside the sampled directory.

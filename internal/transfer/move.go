@@ -40,6 +40,8 @@ type Mover struct {
 	// ListedMarkers has the version of each source that is a commit marker of a listed tree. The copy of another version
 	// fails with object.ErrVersionChanged.
 	ListedMarkers map[object.Path]object.Fingerprint
+	// GetRetention, unless it is nil, returns the retention with which Move deletes a source that it has copied.
+	GetRetention func(*Result) client.Retention
 }
 
 // Result is the state of one pair when Mover.Copy or Mover.Move has returned.
@@ -51,7 +53,7 @@ type Result struct {
 	CopyETag object.ETag
 	// IsSourceDeleted is false after a successful Move if the source was overwritten after its copy, and so was kept.
 	IsSourceDeleted bool
-	// retention is that of a Deletion.
+	// retention is that of the deletion of the source.
 	retention client.Retention
 	// err is the failure of the pair's last step.
 	err error
@@ -272,6 +274,9 @@ func (m *Mover) copyCurrentVersion(ctx context.Context, result *Result) error {
 // It does not repeat a DELETE whose outcome is unknown: that could still be applied after the repetition had succeeded,
 // and remove the same bytes when they are moved back.
 func (m *Mover) deleteCopiedVersion(ctx context.Context, result *Result) error {
+	if m.GetRetention != nil {
+		result.retention = m.GetRetention(result)
+	}
 	var current object.Info
 	headSource := func(ctx context.Context) (err error) {
 		current, err = m.headCurrentVersion(ctx, result.Source)
@@ -283,7 +288,7 @@ func (m *Mover) deleteCopiedVersion(ctx context.Context, result *Result) error {
 		} else if !current.IsSameWrite(result.SourceInfo) {
 			return object.ErrPreconditionFailed
 		}
-		return DeleteVersion(ctx, m.Client, result.Source, current.ETag, client.RetainDefault)
+		return DeleteVersion(ctx, m.Client, result.Source, current.ETag, result.retention)
 	})
 	if errors.Is(err, object.ErrInternal) && errors.Is(m.runIdempotent(ctx, headSource), object.ErrNotFound) {
 		err = nil

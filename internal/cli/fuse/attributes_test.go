@@ -147,22 +147,25 @@ func testRotationAcrossSamplingLimit(f fixture) {
 	knownissue.Check(f.T, older.Before(newer), "a sampled directory is older than a smaller one that has followed it")
 }
 
-// The mount cannot order step-9, which it samples. Only the checkpoint that has followed that one needs a copy.
+// The mount cannot order step-9, which it samples. The victims are at several depths, and one is moved into step-9 first.
 func testMisorderedRotationKeepsCopy(f fixture) {
-	f.put("step-8/rank-0/model", []byte("8"))
-	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) // Last-Modified is in seconds.
+	f = f.startOwnMount()
 	for rank := range 65 {
 		f.put(fmt.Sprint("step-9/rank-", rank, "/model"), nil)
 	}
-	f.put("step-10/rank-0/model", []byte("10"))
-	f.put("step-11", []byte("11"))
-	f.runShell("ls -t | tail -n +2 | xargs rm -r")
+	for _, key := range []string{"a/before-stat", "a/b/step-10/model", "c/step-11", "step-12/model", "step-13/model", "step-14"} {
+		f.put(key, []byte("x"))
+	}
+	f.runShell(`rm a/before-stat
+		victims=$(ls -dt step-* a/b/step-* c/step-* | tail -n +2 | grep -v -e step-12 -e step-13)
+		mv step-12 removed && mv step-13 step-9/removed && rm -r $victims removed step-9/removed step-9/rank-1`)
 	f.checkStored("step-9/rank-0/model", "")
 	var copies []string
 	for _, entry := range clustertest.ListTrash(f, f.cluster, f.prefix) {
-		copies = append(copies, fmt.Sprint(entry.Path[len(f.prefix):], " ", entry.Size, " ", entry.Reason))
+		f.checkEqual("the reason for the copy of "+string(entry.Path), entry.Reason, "misordered")
+		copies = append(copies, string(entry.Path[len(f.prefix):]))
 	}
-	f.checkEqual("the trash", fmt.Sprint(copies), "[step-10/rank-0/model 2 misordered step-11 2 misordered]")
+	f.checkEqual("the trash", fmt.Sprint(copies), "[a/b/step-10/model c/step-11 removed/model step-13/model step-14]")
 }
 
 // checkRotation requires that step-10 is newer than step-9 in run, in either order of the stats.

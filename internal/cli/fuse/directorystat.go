@@ -41,12 +41,10 @@ func (f *fileSystem) readDirectoryTime(directory object.Path, nodeID uint64, cal
 	if err != nil && !isRoot {
 		return time.Time{}, err
 	}
-	if !isRoot {
-		f.directoryTimes.recordStat(directory, isComplete, time.Now())
-	}
 	if isComplete {
 		return f.directoryTimes.getTime(directory), nil
 	}
+	f.sampledStats.record(directory, time.Now())
 	modifiedAt := f.directoryTimes.getRecentTime(directory)
 	for stream := range f.directories.all() {
 		if stream.nodeID == nodeID && stream.openerID == callerID {

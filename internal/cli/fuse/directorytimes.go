@@ -32,11 +32,6 @@ type directoryTime struct {
 	overflowedAt int64
 	// hasDeniedSubdirectory is set if the mount may not list one of the subdirectories in entries.
 	hasDeniedSubdirectory bool
-	// exactStat is the last stat of this directory if it was not sampled. sampledStat has the last stat of a sampled
-	// subdirectory, and the earliest change among those in misorderingTimeout.
-	exactStat, sampledStat statRecord
-	// misorderedAt is when a sort last marked this directory, or a delete under it renewed that mark. See comparisons.go.
-	misorderedAt int64
 }
 
 // directoryTimes supplies the modification times of directories, which the store lacks. It outlives the kernel's inodes.
@@ -49,13 +44,11 @@ type directoryTimes struct {
 	// byHash is indexed by the hash of the path.
 	byHash *recentmap.Map[uint64, directoryTime]
 	recent recentTimes
-	sorts  sortTracker
 }
 
 func newDirectoryTimes() *directoryTimes {
 	return &directoryTimes{
 		mountedAt: time.Now().Truncate(time.Second).UnixNano(), byHash: recentmap.New[uint64, directoryTime](directoryTimeCount),
-		sorts: sortTracker{map[int]statRecord{}, map[uint64]sortedStat{}},
 	}
 }
 

@@ -46,6 +46,7 @@ type fileSystem struct {
 	Config
 	owner             gofuse.Owner
 	directoryTimes    *directoryTimes
+	sampledStats      sampledStats
 	canMapDirectFiles bool
 	processes         processTable
 

@@ -1,70 +1,61 @@
 package fuse
 
 import (
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// A sampled directory is reported as recent, and so as newer than its exactly dated siblings, even those that changed after all
-// that the sample shows. Only its whole listing could tell their order. A rotation by time would delete such a sibling in its
-// place, so those deletes keep a copy in the trash.
+// The time of a sampled directory has no proven order with any file or directory outside it, and the mount cannot see which
+// times a program compares, or when it acts on them. So a delete keeps a copy in the trash if the mount has reported such a time
+// since the file was written, for any directory that does not contain the file. See journal/mount-lookups.md.
 
-// misorderingTimeout is how long after its stats, or its previous delete, a program is taken to act on their order.
-const misorderingTimeout = 15 * time.Minute
+const (
+	// misorderingSlack extends that to the files that are written just after the stat, as the rest of a checkpoint is.
+	misorderingSlack = 15 * time.Minute
+	// maxStoreClockLead is how far the store's clock is allowed to be ahead, where the Last-Modified of a copy is predicted.
+	maxStoreClockLead = 5 * time.Minute
+	// maxSampledStatCount bounds the directories that are told apart. Earlier ones count as containing no file.
+	maxSampledStatCount = 16
+)
 
-// statRecord has the time of a stat, and of the latest change that was known then, in Unix nanoseconds.
-type statRecord struct{ statAt, changedAt int64 }
-
-func (r statRecord) isRecent(now time.Time) bool {
-	return r.statAt != 0 && now.Sub(time.Unix(0, r.statAt)) < misorderingTimeout
+type sampledStat struct {
+	directory object.Path
+	statAt    time.Time
 }
 
-// mayFollow reports whether the change of r can be later than that of other. Last-Modified is in seconds, so changes within
-// one second have no known order.
-func (r statRecord) mayFollow(other statRecord) bool {
-	return r.changedAt > other.changedAt-int64(time.Second)
+// sampledStats has the last stat of each sampled directory. Its zero value is ready for use.
+type sampledStats struct {
+	mu sync.Mutex
+	// recent is ordered by statAt.
+	recent []sampledStat
+	// evictedStatAt is the latest statAt that has left recent.
+	evictedStatAt time.Time
 }
 
-// recordStat notes that a program gets the time of directory. Unless isExact, that time rests on a sample.
-func (t *directoryTimes) recordStat(directory object.Path, isExact bool, now time.Time) {
-	stat := statRecord{statAt: now.UnixNano()}
-	t.update(directory, func(record *directoryTime) {
-		stat.changedAt, record.exactStat = record.modifiedAt, statRecord{}
-		if isExact {
-			record.exactStat = stat
-		}
-	})
-	t.markMisordered(directory, isExact, stat)
-	if isExact {
-		return
+func (s *sampledStats) record(directory object.Path, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.recent = slices.DeleteFunc(s.recent, func(stat sampledStat) bool { return stat.directory == directory })
+	if s.recent = append(s.recent, sampledStat{directory, now}); len(s.recent) > maxSampledStatCount {
+		s.evictedStatAt = s.recent[0].statAt
+		s.recent = slices.Delete(s.recent, 0, 1)
 	}
-	t.update(getParent(directory), func(parent *directoryTime) {
-		if parent.sampledStat.isRecent(now) {
-			stat.changedAt = min(stat.changedAt, parent.sampledStat.changedAt)
-		}
-		parent.sampledStat = stat
+}
+
+// needsCopy reports whether the delete of file, whose Last-Modified is modifiedAt, can follow from a wrong order.
+func (s *sampledStats) needsCopy(file object.Path, modifiedAt time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	earliestStatAt := modifiedAt.Add(-misorderingSlack)
+	return s.evictedStatAt.After(earliestStatAt) || slices.ContainsFunc(s.recent, func(stat sampledStat) bool {
+		return stat.statAt.After(earliestStatAt) && !file.HasPrefix(stat.directory)
 	})
 }
 
-// recordRemoval reports whether file, which dates from modifiedAt, or a directory above it can have seemed older than a sampled
-// directory that it has followed.
-func (t *directoryTimes) recordRemoval(file object.Path, modifiedAt, now time.Time) (isMisordered bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	// The kernel caches the attributes of a file, so any file counts as just examined.
-	child := directoryTime{exactStat: statRecord{now.UnixNano(), modifiedAt.UnixNano()}}
-	for path, directory := file, getParent(file); directory != ""; path, directory = directory, getParent(directory) {
-		parent := t.getLocked(directory)
-		if child.exactStat.mayFollow(parent.sampledStat) && child.exactStat.isRecent(now) && parent.sampledStat.isRecent(now) {
-			child.exactStat.statAt, parent.sampledStat.statAt = now.UnixNano(), now.UnixNano()
-			t.byHash.Set(directory.Hash(), parent)
-			if path != file {
-				t.byHash.Set(path.Hash(), child)
-			}
-			return true
-		}
-		child = parent
-	}
-	return t.renewMarkLocked(file, now)
+// needsCopyAtRename reports whether the rename would take that protection from source. It gives the file a new Last-Modified.
+func (s *sampledStats) needsCopyAtRename(source, destination object.Path, modifiedAt, now time.Time) bool {
+	return s.needsCopy(source, modifiedAt) && !s.needsCopy(destination, now.Add(maxStoreClockLead))
 }

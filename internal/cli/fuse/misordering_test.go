@@ -1,52 +1,60 @@
 package fuse
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-func TestMisorderingLastsWhileDeletesContinue(t *testing.T) {
-	times, now := newDirectoryTimes(), time.Now()
-	times.recordChange("b/run/large/", "b/run/small/", "b/other/deeper/small/")
-	times.recordStat("b/run/small/", true, now)
-	times.recordStat("b/other/deeper/small/", true, now)
-	if times.recordRemoval("b/run/small/d/f", now, now) {
-		t.Error("a delete is misordered before any sampled stat")
-	}
-	times.recordStat("b/run/large/", false, now)
-	if times.recordRemoval("b/run/large/f", now, now) || times.recordRemoval("b/other/deeper/small/f", now, now) {
-		t.Error("a delete in the sampled directory, or at another depth, is misordered")
-	}
-	for index := range 3 {
-		if now = now.Add(misorderingTimeout - time.Second); !times.recordRemoval("b/run/small/d/f", now, now) {
-			t.Errorf("delete %d of one removal is not misordered", index)
+func TestSampledStatProtectsEarlierFilesOutsideItsDirectory(t *testing.T) {
+	var stats sampledStats
+	statAt := time.Now()
+	longBefore, lastProtectedAt := statAt.AddDate(-1, 0, 0), statAt.Add(misorderingSlack-time.Second)
+	expectCopy := func(file object.Path, modifiedAt time.Time, expected bool) {
+		t.Helper()
+		if actual := stats.needsCopy(file, modifiedAt); actual != expected {
+			t.Errorf("needsCopy of %s from %v after the stat returned %t, expected %t", file, modifiedAt.Sub(statAt), actual, expected)
 		}
 	}
-	if times.recordRemoval("b/run/small/d/f", now, now.Add(misorderingTimeout)) {
-		t.Error("a delete is misordered after misorderingTimeout")
+	expectCopy("b/run/small/f", statAt, false)
+	for range 2 * maxSampledStatCount {
+		stats.record("b/run/large/", statAt)
 	}
+	for _, file := range []object.Path{"b/f", "b/run/small/d/f", "b/run/large2/f", "b/other/deeper/small/f"} {
+		expectCopy(file, longBefore, true)
+		expectCopy(file, lastProtectedAt, true)
+		expectCopy(file, statAt.Add(misorderingSlack), false)
+	}
+	expectCopy("b/run/large/d/f", statAt, false)
+	// These directories contain the file, and evict one that does not.
+	nested := object.Path("b/")
+	for index := range maxSampledStatCount {
+		nested += object.Path(fmt.Sprint(index, "/"))
+		stats.record(nested, statAt.Add(time.Hour))
+	}
+	expectCopy(nested+"f", lastProtectedAt, true)
+	expectCopy(nested+"f", statAt.Add(misorderingSlack), false)
 }
 
-func TestMisorderingAcrossParentsAndRenames(t *testing.T) {
-	times, now := newDirectoryTimes(), time.Now()
-	times.recordChange("b/1/large/", "b/2/earlier-sort/", "b/2/before/", "b/3/after/", "b/4/moved/", "b/5/later-sort/")
-	times.recordStat("b/2/earlier-sort/", true, now.Add(-sortDuration))
-	times.recordStat("b/2/before/", true, now)
-	times.recordStat("b/1/large/", false, now)
-	for _, directory := range []object.Path{"b/3/after/", "b/4/moved/", "b/4/older/"} {
-		times.recordStat(directory, true, now)
-	}
-	times.moveDirectory("b/4/moved/", "b/removed/", nil)
-	now = now.Add(sortDuration)
-	times.recordStat("b/5/later-sort/", true, now)
-	for file, expected := range map[object.Path]bool{
-		"b/2/before/f": true, "b/3/after/d/f": true, "b/removed/f": true,
-		"b/1/large/f": false, "b/2/earlier-sort/f": false, "b/4/older/f": false, "b/5/later-sort/f": false,
+func TestRenameKeepsCopyOnlyIfItEndsTheProtection(t *testing.T) {
+	var stats sampledStats
+	statAt := time.Now()
+	later := statAt.Add(24 * time.Hour)
+	stats.record("b/large/", statAt)
+	for name, test := range map[string]struct {
+		destination     object.Path
+		modifiedAt, now time.Time
+		expected        bool
+	}{
+		"at once":                    {"b/removed/f", statAt, statAt, false},
+		"a day later":                {"b/removed/f", statAt, later, true},
+		"into the sampled directory": {"b/large/f", statAt, statAt, true},
+		"of a later file":            {"b/removed/f", later, later, false},
 	} {
-		if actual := times.recordRemoval(file, now, now); actual != expected {
-			t.Errorf("recordRemoval of %s returned %t, expected %t", file, actual, expected)
+		if actual := stats.needsCopyAtRename("b/small/f", test.destination, test.modifiedAt, test.now); actual != test.expected {
+			t.Errorf("%s: needsCopyAtRename returned %t, expected %t", name, actual, test.expected)
 		}
 	}
 }

@@ -140,7 +140,7 @@ func (f *fileSystem) removeFile(path object.Path) error {
 	if version.Exists() {
 		var retention object.Retention
 		if retention, err = f.checkRemoval(path, version); err == nil {
-			if !retention.IsRequested() && f.directoryTimes.recordRemoval(path, time.Unix(version.LastModified, 0), time.Now()) {
+			if !retention.IsRequested() && f.sampledStats.needsCopy(path, time.Unix(version.LastModified, 0)) {
 				retention = object.RetainMisordered
 			}
 			f.preserveContentLocked(p)

@@ -162,6 +162,12 @@ func (f *fileSystem) moveFiles(pairs []transfer.Pair, listedMarkers markerVersio
 	mover := transfer.Mover{
 		Client: f.Client, RetryDelays: retryDelays, RequestTimeout: f.Timeout,
 		AllowUnconditionalDelete: true, ListedMarkers: listedMarkers,
+		GetRetention: func(result *transfer.Result) object.Retention {
+			if f.sampledStats.needsCopyAtRename(result.Source, result.Destination, time.Unix(result.SourceInfo.LastModified, 0), time.Now()) {
+				return object.RetainMisordered
+			}
+			return object.RetainDefault
+		},
 	}
 	results, err := mover.Move(context.Background(), pairs)
 	for _, result := range results {
