@@ -35,3 +35,9 @@ It is pinned in the memory tier, up to half of that, and written again with a ba
 It did not fail on a completely full disk, where the first chunk fails and the worker sends a HEAD first. It failed with some space left: the worker guessed that the key was absent,
 the spool filled the disk, and the body could not be resent. A HEAD before every upload that is spooled on disk fixed it, but cost new keys a request, which
 `TestLargeWritesSkipTheHeadAfterNewKeys` forbids. The worker now sends it if less than 1 GiB would remain.
+
+## A tier that is not in use
+
+With `--cache-dir`, the blocks of an earlier start stay in `--data-dir`. `evict` has to erase there too, and did so by deleting all of them, whatever its prefix. An operator who then named that directory
+as a `--cache-dir` found it empty. It now reads each index there, and erases the matching records and all bytes without a row, with the code of a tier in use. Loading the directory as a tier would have been shorter,
+but needs the memory of its whole index outside `--memory-limit`. Deleting it at the start would punish one start with a wrong flag.

@@ -55,7 +55,7 @@ func (w *worker) listUnusedDirectories(ctx context.Context, used []string) (unus
 	directory := filepath.Join(w.config.DataDirectory, blocksDirectory)
 	if files, _ := os.ReadDir(directory); len(files) > 0 && !slices.Contains(used, directory) &&
 		!errors.Is(w.lockWithTimeout(ctx, directory), errDirectoryInUse) {
-		w.config.Logger.Warn("blocks in --data-dir are not used, and the next evict deletes them", "directory", directory)
+		w.config.Logger.Warn("blocks in --data-dir are not used; name it as a --cache-dir, or delete them", "directory", directory)
 		unused = append(unused, directory)
 	}
 	return unused

@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -29,7 +27,7 @@ type Config struct {
 	DiskLimit int64
 	// Directories has one directory for each disk.
 	Directories []string
-	// UnusedDirectories can have the disk tier of an earlier start, which Evict deletes.
+	// UnusedDirectories can have the disk tier of an earlier start, from which Evict erases too.
 	UnusedDirectories []string
 	// PinnedPrefixes is the initial argument of SetPinnedPrefixes.
 	PinnedPrefixes []object.Path
@@ -62,10 +60,11 @@ type Cache struct {
 	refusedPinCount atomic.Int64
 	diskErrorCount  atomic.Int64
 	// idlePeriodStart is in Unix seconds.
-	idlePeriodStart         atomic.Int64
-	unusedDirectoryRemovals singleflight.Group
-	partialReads            partialReadTable
-	hugeBuffers             *hugeBufferPool
+	idlePeriodStart atomic.Int64
+	// unusedDirectoryLocks has a *sync.Mutex for each of Config.UnusedDirectories.
+	unusedDirectoryLocks sync.Map
+	partialReads         partialReadTable
+	hugeBuffers          *hugeBufferPool
 	// internedAttributes lets a hit return attributes that outlive its buffer without an allocation.
 	internedAttributes [1024]atomic.Pointer[object.Attributes]
 	// attributeEndTimes has the result of GetAttributesEndTime for each remainder of a path's hash.

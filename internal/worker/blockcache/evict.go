@@ -15,7 +15,7 @@ import (
 // versions and their keys from the disks. It calls visit once for each, with IsPinned set if it stays. A disk that fails
 // does not stop it, and causes an error. match must be safe for concurrent use.
 func (c *Cache) Evict(ctx context.Context, match func(Key) bool, visit func(Residence)) error {
-	return cmp.Or(c.evictUnlessKept(ctx, match, c.isPinned, visit), c.clearUnusedDirectories(ctx))
+	return cmp.Or(c.evictUnlessKept(ctx, match, c.isPinned, visit), c.evictFromUnusedDirectories(ctx, match))
 }
 
 // Remove is Evict for pinned blocks too.
@@ -112,15 +112,23 @@ func (d *diskMedium) eraseDeadRecords(s *segment) error {
 	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()
 	records, listErr := readRowsLocked(s)
+	return eraseSegmentFiles(s.name, s.length, records, listErr != nil, func(written listedRecord) bool {
+		_, isLive := s.tier.findLive(written)
+		return isLive
+	})
+}
+
+// eraseSegmentFiles erases all but the live records from the first length bytes of a segment, and their rows from its index.
+func eraseSegmentFiles(name string, length int, records []listedRecord, isIndexDamaged bool, isLive func(listedRecord) bool) error {
 	slices.SortFunc(records, func(a, b listedRecord) int { return cmp.Compare(a.offset, b.offset) })
-	file, err := os.OpenFile(s.name+dataSuffix, os.O_WRONLY, 0)
+	file, err := os.OpenFile(name+dataSuffix, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	index, gapStart, hasDeadRecords := []byte(indexMagic), 0, false
 	for i, written := range records {
-		if _, isLive := s.tier.findLive(written); !isLive {
+		if !isLive(written) {
 			hasDeadRecords = true
 			continue
 		}
@@ -129,18 +137,18 @@ func (d *diskMedium) eraseDeadRecords(s *segment) error {
 		}
 		index, gapStart = encodeRow(index, written.Key, written.entry, written.dataLength), int(written.offset+written.size)
 		// Erasing padding would cost a write for each record. A segment of an earlier release has another record there.
-		paddedEnd := int(written.offset) + s.tier.getStoredSize(int(written.size))
-		if written.offset%ioAlignment == 0 && (i+1 == len(records) || int(records[i+1].offset) >= paddedEnd) {
+		paddedEnd, isPadded := int(written.offset)+alignUp(int(written.size)), written.size > maxBufferedRecordSize
+		if isPadded && written.offset%ioAlignment == 0 && (i+1 == len(records) || int(records[i+1].offset) >= paddedEnd) {
 			gapStart = paddedEnd
 		}
 	}
-	if err := eraseRange(file, gapStart, s.length); err != nil || (!hasDeadRecords && listErr == nil) {
+	if err := eraseRange(file, gapStart, length); err != nil || (!hasDeadRecords && !isIndexDamaged) {
 		return err
 	}
-	if err := os.WriteFile(s.name+rewriteSuffix, index, 0o600); err != nil {
+	if err := os.WriteFile(name+rewriteSuffix, index, 0o600); err != nil {
 		return err
 	}
-	return os.Rename(s.name+rewriteSuffix, s.name+indexSuffix)
+	return os.Rename(name+rewriteSuffix, name+indexSuffix)
 }
 
 // eraseRange makes the bytes from start to end read as zeros, and frees them if the file system can.

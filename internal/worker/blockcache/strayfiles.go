@@ -2,15 +2,12 @@ package blockcache
 
 import (
 	"cmp"
-	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
 	"syscall"
-	"time"
 )
 
 // A stray file belongs to no segment of a tier: its deletion has failed, a reader still references its evicted segment, or its
@@ -35,12 +32,17 @@ func removeStrayFiles(directory string, listUsed func() map[uint64]bool) (firstE
 	isUsed := listUsed()
 	for _, file := range files {
 		if number, ok := parseSegmentNumber(file.Name()); ok && !isUsed[number] {
-			if err := os.Remove(filepath.Join(directory, file.Name())); !errors.Is(err, fs.ErrNotExist) {
-				firstErr = cmp.Or(firstErr, err)
-			}
+			firstErr = cmp.Or(firstErr, removeIfPresent(filepath.Join(directory, file.Name())))
 		}
 	}
 	return firstErr
+}
+
+func removeIfPresent(name string) error {
+	if err := os.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func (d *disk) listSegmentNumbers() map[uint64]bool {
@@ -52,25 +54,4 @@ func (d *disk) listSegmentNumbers() map[uint64]bool {
 		numbers[number] = true
 	}
 	return numbers
-}
-
-// clearUnusedDirectories leaves a removal that hangs running, and the next call waits for the same one.
-func (c *Cache) clearUnusedDirectories(ctx context.Context) (firstErr error) {
-	for _, directory := range c.config.UnusedDirectories {
-		var err error
-		select {
-		case result := <-c.unusedDirectoryRemovals.DoChan(directory, func() (any, error) {
-			return nil, removeStrayFiles(directory, func() map[uint64]bool { return nil })
-		}):
-			err = result.Err
-		case <-time.After(diskHangTimeout):
-			err = errDiskHangs
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		if err != nil {
-			firstErr = cmp.Or(firstErr, fmt.Errorf("erase blocks in %s: %w", directory, err))
-		}
-	}
-	return firstErr
 }

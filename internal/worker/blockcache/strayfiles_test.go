@@ -56,9 +56,26 @@ func TestEvictFailsUntilAFileCanBeDeleted(t *testing.T) {
 	}
 }
 
-func TestEvictErasesUnusedDirectory(t *testing.T) {
-	directories := []string{t.TempDir()}
-	putText(openCache(t, Config{MemoryLimit: withoutMemoryTier, DiskLimit: 32 * mebibyte, Directories: directories}), newKey("erased", 0), 1, 300)
-	cache := openCache(t, Config{MemoryLimit: withoutMemoryTier, Directories: directories, UnusedDirectories: directories})
-	expectErased(t, cache, "bucket/erased/")
+func TestEvictErasesOnlyItsKeysFromUnusedDirectory(t *testing.T) {
+	config := Config{MemoryLimit: withoutMemoryTier, DiskLimit: 1 << 30, Directories: []string{t.TempDir()}}
+	earlier, sizes := openCache(t, config), map[string]int{"small": 300, "large": mebibyte}
+	for prefix, size := range sizes {
+		for number := range 3 {
+			putText(earlier, newKey("erased/"+prefix, number), 1, size)
+			earlier.Put(newBlock(newKey(prefix, number), newVersion(1, size)), AdmitAlways, nil)
+			putText(earlier, newKey("erased/"+prefix, number), 2, size)
+		}
+	}
+	// A crash has left bytes without a row, a damaged row, and a segment without an index.
+	for _, name := range append(listFiles(t, config.Directories[0], ""), filepath.Join(config.Directories[0], "00000000000000ff"+dataSuffix)) {
+		content, _ := os.ReadFile(name)
+		requireNoError(t, os.WriteFile(name, append(content, "bucket/erased/unlisted"...), 0o600))
+	}
+	expectErased(t, openCache(t, Config{MemoryLimit: withoutMemoryTier, Directories: config.Directories, UnusedDirectories: config.Directories}), "bucket/erased/")
+	later := openCache(t, config)
+	for prefix, size := range sizes {
+		if hitCount := countHits(t, later, prefix, 3, size); hitCount != 3 {
+			t.Errorf("%d %s neighbors hit, expected 3", hitCount, prefix)
+		}
+	}
 }
