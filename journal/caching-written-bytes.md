@@ -71,3 +71,11 @@ Small calls still waited for each response, which after the first 8 MiB is now r
 - The save takes twice the store's time. Workers spend 3 CPU-seconds per GB on it, of which staging is about a tenth.
 - The loss of the path's owner during an upload, or one part sent straight to the store, leaves the whole file uncached.
 - No metric counts staged bytes. [A later check](bugs/staged-bytes.md) added checksums and erasure.
+
+## Copies on a store that ignores the source's condition
+
+A copy was cached from its source's blocks if a HEAD afterwards still found the named ETag. A source that was replaced before the copy and restored before that HEAD passed, and the cache then served
+other bytes than the store had, under the copy's ETag. `TestCopyThatIgnoresItsSourceConditionHasTheStoredBytes` reproduces that, once the emulator's `ignore-conditions` covers the source.
+
+No later request can show what a copy has read, so the HEAD is gone, which saves a store request per rename. The response itself is the proof, in one of two ways: the store enforces the condition, which the probe now
+tests for a copy and for a copied part, or the copy has the source's ETag. Computing the MD5 of the cached bytes would also prove it, but one worker would have to read the whole file before any block could be served.

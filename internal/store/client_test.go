@@ -255,7 +255,8 @@ func TestProbe(t *testing.T) {
 	}{
 		"server errors":  {fault: emulator.Fault{Kind: emulator.FaultError, Operations: []string{"PutObject"}, Count: 3}},
 		"DELETE":         {fault: ignore("DeleteObject"), expected: store.Capabilities{IgnoresDeleteConditions: true}},
-		"copy":           {fault: ignore("CopyObject"), expected: store.Capabilities{IgnoresCopyConditions: true}},
+		"copy":           {fault: ignore("CopyObject"), expected: store.Capabilities{IgnoresCopyConditions: true, IgnoresSourceConditions: true}},
+		"part copy":      {fault: ignore("UploadPartCopy"), expected: store.Capabilities{IgnoresSourceConditions: true}},
 		"complete":       {fault: ignore("CompleteMultipartUpload"), expected: store.Capabilities{IgnoresCompleteConditions: true}},
 		"PUT":            {fault: ignore("PutObject"), expectedErr: store.ErrUnsupportedStore},
 		"GET":            {fault: ignore("GetObject"), expectedErr: store.ErrUnsupportedStore},

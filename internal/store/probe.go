@@ -30,6 +30,8 @@ var errMatchingETagRejected = fmt.Errorf("%w: it rejects a PUT whose If-Match is
 // Capabilities lists the optional conditions that a store lacks. The zero value is a store that supports them all.
 type Capabilities struct {
 	IgnoresDeleteConditions, IgnoresCopyConditions, IgnoresCompleteConditions bool
+	// IgnoresSourceConditions means that a copy or a copied part can have another version of its source than it has named.
+	IgnoresSourceConditions bool
 	// IgnoresIfMatchOnAbsentKey means that a PUT with If-Match creates an absent key.
 	IgnoresIfMatchOnAbsentKey bool
 	// EndsListingsEarly means that a page with start-after can claim to be the last although keys follow.
@@ -51,6 +53,9 @@ func (c Capabilities) Warnings() (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf("the store does not enforce conditions on %s: a client that sends one gets 501, "+
 				"and so does every %s without --allow-unconditional-writes, because a failed one may be applied late", name, name))
 		}
+	}
+	if c.IgnoresSourceConditions {
+		warnings = append(warnings, "the store does not enforce conditions on the source of a copy: a copy with a new ETag is not cached until it is read")
 	}
 	if c.IgnoresIfMatchOnAbsentKey {
 		warnings = append(warnings, "the store accepts If-Match on an absent key: overwrites get 501 without --allow-unconditional-writes, "+
@@ -75,7 +80,7 @@ func (c Capabilities) Warnings() (warnings []string) {
 	return warnings
 }
 
-// Probe tests the store with about 130 requests on its own keys under controlPrefix, and deletes them afterwards.
+// Probe tests the store with about 140 requests on its own keys under controlPrefix, and deletes them afterwards.
 // It returns ErrUnsupportedStore unless the store has conditional PUT, If-Match on GET and listings in byte order,
 // and returns each of the probe's writes at once.
 // If the store matches only ETags without quotes, client sends those from then on. If it ends listings early, client
@@ -109,6 +114,7 @@ func runChecks(ctx context.Context, backend *Client, controlPrefix object.Path) 
 		func(p *prober) error { return p.checkAbsentKey(&capabilities.IgnoresIfMatchOnAbsentKey) },
 		func(p *prober) error { return p.checkDelete(&capabilities.IgnoresDeleteConditions) },
 		func(p *prober) error { return p.checkCopy(&capabilities.IgnoresCopyConditions) },
+		func(p *prober) error { return p.checkCopySource(&capabilities.IgnoresSourceConditions) },
 		func(p *prober) error { return p.checkComplete(&capabilities.IgnoresCompleteConditions) },
 	}
 	var group errgroup.Group

@@ -196,8 +196,9 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 	w.closers = append(w.closers, w.trash.Close)
 	spoolDirectory := filepath.Join(config.DataDirectory, "spool")
 	written := writecache.New(writecache.Config{
-		Cache: w.cache, Workers: w.router, Address: w.self.Address, Zone: config.Zone, Head: visible.Head, Directory: spoolDirectory,
-		StagingLimit: max(config.DiskLimit*int64(len(blockDirectories)), w.budget.cacheable), MemoryLimit: w.budget.spool / 2,
+		Cache: w.cache, Workers: w.router, Address: w.self.Address, Zone: config.Zone, Directory: spoolDirectory,
+		IgnoresSourceConditions: w.capabilities.IgnoresSourceConditions,
+		StagingLimit:            max(config.DiskLimit*int64(len(blockDirectories)), w.budget.cacheable), MemoryLimit: w.budget.spool / 2,
 	})
 	writerConfig := writethrough.Config{
 		Capabilities: w.capabilities,

@@ -74,6 +74,7 @@ func (b backend) Copy(
 	r := b.newRequest(ctx, path)
 	path, source.Path, options.PutOptions = path.Clone(), source.Path.Clone(), r.clonePutOptions(options.PutOptions)
 	source.Conditions.IfMatch, source.Conditions.IfNoneMatch = strings.Clone(source.Conditions.IfMatch), strings.Clone(source.Conditions.IfNoneMatch)
+	source.Conditions = filterConditions(r, source.Conditions)
 	return runRequest(r, func() (object.Fingerprint, error) {
 		if err := r.checkCopySource(source.Path); err != nil {
 			return object.Fingerprint{}, err
@@ -103,6 +104,7 @@ func (b backend) UploadPartCopy(
 	ctx context.Context, upload object.Upload, partNumber int, source object.CopySource,
 ) (object.Fingerprint, error) {
 	r := b.newRequest(ctx, upload.Path)
+	source.Conditions = filterConditions(r, source.Conditions)
 	return runRequest(r, func() (object.Fingerprint, error) {
 		if err := r.checkCopySource(source.Path); err != nil {
 			return object.Fingerprint{}, err

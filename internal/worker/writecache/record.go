@@ -93,7 +93,7 @@ func (s *Service) RecordPart(ctx context.Context, upload object.Upload, number i
 
 // RecordPartCopy follows the store's acknowledgment of a copied part, whose response had etag.
 func (s *Service) RecordPartCopy(ctx context.Context, upload object.Upload, number int, etag object.ETag, source object.CopySource) {
-	if copied, ok := s.findCopiedExtent(ctx, source); ok {
+	if copied, ok := s.findCopiedExtent(ctx, source, etag); ok {
 		s.reportPart(ctx, partRecord{upload, number, etag, copied, copied.Source.Zone})
 	}
 }
@@ -101,18 +101,24 @@ func (s *Service) RecordPartCopy(ctx context.Context, upload object.Upload, numb
 // RecordCopy follows the successful sync of a copy, whose response had etag.
 func (s *Service) RecordCopy(ctx context.Context, path object.Path, etag object.ETag, source object.CopySource) {
 	source.Range = object.Range{}
-	if copied, ok := s.findCopiedExtent(ctx, source); ok && !etag.IsZero() {
+	if copied, ok := s.findCopiedExtent(ctx, source, etag); ok && !etag.IsZero() {
 		s.publish(ctx, path, etag, copied.Source.Zone, []extent{copied})
 	}
 }
 
 // findCopiedExtent accepts only a source that was recently written through the cache, and that the copy names by its ETag.
-func (s *Service) findCopiedExtent(ctx context.Context, source object.CopySource) (_ extent, ok bool) {
+// If the store ignores that condition, only an equal copyETag proves which version it has read. A later HEAD of the source
+// does not, because that can have been replaced and restored.
+func (s *Service) findCopiedExtent(ctx context.Context, source object.CopySource, copyETag object.ETag) (_ extent, ok bool) {
 	if s == nil || source.Conditions.IfMatch == "" {
 		return extent{}, false
 	}
+	sourceETag := object.ParseETag(source.Conditions.IfMatch)
+	if s.config.IgnoresSourceConditions && copyETag != sourceETag {
+		return extent{}, false
+	}
 	written, err := findWriteMethod.callOwner(ctx, s, source.Path, source.Path)
-	if err != nil || written == nil || written.Version.ETag != object.ParseETag(source.Conditions.IfMatch) {
+	if err != nil || written == nil || written.Version.ETag != sourceETag {
 		return extent{}, false
 	}
 	offset, length, err := source.Range.Resolve(written.Version.Size)
@@ -219,7 +225,9 @@ func (s *Service) publish(ctx context.Context, path object.Path, etag object.ETa
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if written.Version.Size <= maxUncachedSize || !s.areSourcesUnchanged(ctx, path, extents) {
+	// The new blocks would replace those of a source at path while they are read.
+	isSelfCopy := slices.ContainsFunc(extents, func(next extent) bool { return next.Source != nil && next.Source.Path == path })
+	if written.Version.Size <= maxUncachedSize || isSelfCopy {
 		return false
 	}
 	s.mutex.Lock()
@@ -237,24 +245,6 @@ func (s *Service) publish(ctx context.Context, path object.Path, etag object.ETa
 		})
 	}
 	calls.Wait()
-	return true
-}
-
-// areSourcesUnchanged guards against a store that ignores the condition on the source of a copy. A source at path has
-// been replaced, and the new blocks would replace its blocks too.
-func (s *Service) areSourcesUnchanged(ctx context.Context, path object.Path, extents []extent) bool {
-	var verified writeRecord
-	for _, next := range extents {
-		if next.Source == nil || *next.Source == verified {
-			continue
-		}
-		if verified = *next.Source; verified.Path == path {
-			return false
-		}
-		if info, err := s.config.Head(ctx, verified.Path); err != nil || !hasSameContent(info.Fingerprint, verified.Version) {
-			return false
-		}
-	}
 	return true
 }
 

@@ -15,7 +15,7 @@
 //   - A staged body has a random ID and never changes, so a replaced part or a restarted worker cannot supply other bytes.
 //     Each read of its file verifies checksums.
 //   - The size is part of the version. If the store has changed it, no lookup ever names these blocks.
-//   - A copy's source is named by its ETag, which the store still returns after the copy.
+//   - A copy names its source by ETag, and the store enforces that condition or has given the copy that same ETag.
 //
 // See journal/caching-written-bytes.md.
 package writecache
@@ -59,8 +59,8 @@ type Config struct {
 	Workers Workers
 	// Address and Zone are those of this worker.
 	Address, Zone string
-	// Head asks the store.
-	Head func(ctx context.Context, path object.Path) (object.Info, error)
+	// IgnoresSourceConditions is store.Capabilities.IgnoresSourceConditions.
+	IgnoresSourceConditions bool
 	// Directory has the staged parts, up to StagingLimit bytes, in files without names.
 	Directory    string
 	StagingLimit int64

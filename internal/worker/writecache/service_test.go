@@ -2,7 +2,6 @@ package writecache
 
 import (
 	"bytes"
-	"context"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -29,17 +28,12 @@ type fixture struct {
 	*Service
 	t            *testing.T
 	releaseCount atomic.Int32
-	// stored is the result of each HEAD.
-	stored object.Fingerprint
 }
 
 func newFixture(t *testing.T) *fixture {
 	cache, f := must.Get(blockcache.Open(blockcache.Config{MemoryLimit: 32 << 20})), &fixture{t: t}
 	f.Service = New(Config{
 		Cache: cache, Workers: singleWorker{ring.New(ring.Document{Members: []ring.Member{{ID: "worker", Address: "self"}}})}, Address: "self",
-		Head: func(context.Context, object.Path) (object.Info, error) {
-			return object.Info{Fingerprint: f.stored}, nil
-		},
 		Directory: t.TempDir(), StagingLimit: 4 * partSize, MemoryLimit: 8 << 20,
 	})
 	t.Cleanup(func() { f.Close(); cache.Close() })
@@ -93,10 +87,21 @@ func TestOnlyProvenBytesAreCached(t *testing.T) {
 	complete := func(f *fixture, parts ...object.Part) {
 		f.RecordCompletion(f.t.Context(), upload, parts, object.ComputeMultipartETag(parts))
 	}
-	copySource := func(f *fixture, ifMatch, storedETag object.ETag) {
+	putSource := func(f *fixture, ifMatch object.ETag, ignoresConditions bool) object.CopySource {
+		f.config.IgnoresSourceConditions = ignoresConditions
 		f.RecordPut(f.t.Context(), "bucket/source", newETag(1), f.newBody(1, 2))
-		f.stored = object.Fingerprint{ETag: storedETag, Size: 2 * partSize}
-		f.RecordCopy(f.t.Context(), upload.Path, newETag(7), object.CopySource{Path: "bucket/source", Conditions: object.ReadConditions{IfMatch: ifMatch.Quoted()}})
+		return object.CopySource{Path: "bucket/source", Conditions: object.ReadConditions{IfMatch: ifMatch.Quoted()}}
+	}
+	copyWhole := func(ifMatch, copyETag object.ETag, ignoresConditions bool) func(*fixture) {
+		return func(f *fixture) {
+			f.RecordCopy(f.t.Context(), upload.Path, copyETag, putSource(f, ifMatch, ignoresConditions))
+		}
+	}
+	copyAsPart := func(ignoresConditions bool) func(*fixture) {
+		return func(f *fixture) {
+			f.RecordPartCopy(f.t.Context(), upload, 1, newETag(7), putSource(f, newETag(1), ignoresConditions))
+			complete(f, object.Part{Number: 1, Fingerprint: object.Fingerprint{ETag: newETag(7)}})
+		}
 	}
 	for name, test := range map[string]struct {
 		write    func(*fixture)
@@ -123,10 +128,13 @@ func TestOnlyProvenBytesAreCached(t *testing.T) {
 			f.recordPart(1, newETag(1), 1)
 			f.RecordAbort(f.t.Context(), upload)
 		}, nil},
-		"a PUT without an ETag":          {func(f *fixture) { f.RecordPut(f.t.Context(), upload.Path, object.ETag{}, f.newBody(1, 2)) }, nil},
-		"a copy":                         {func(f *fixture) { copySource(f, newETag(1), newETag(1)) }, newContent(1, 2)},
-		"a copy of another version":      {func(f *fixture) { copySource(f, newETag(2), newETag(1)) }, nil},
-		"a copy that ignored its source": {func(f *fixture) { copySource(f, newETag(1), newETag(2)) }, nil},
+		"a PUT without an ETag":                    {func(f *fixture) { f.RecordPut(f.t.Context(), upload.Path, object.ETag{}, f.newBody(1, 2)) }, nil},
+		"a copy":                                   {copyWhole(newETag(1), newETag(7), false), newContent(1, 2)},
+		"a copy of another version":                {copyWhole(newETag(2), newETag(7), false), nil},
+		"an unconditional copy with another ETag":  {copyWhole(newETag(1), newETag(7), true), nil},
+		"an unconditional copy with an equal ETag": {copyWhole(newETag(1), newETag(1), true), newContent(1, 2)},
+		"a copied part":                            {copyAsPart(false), newContent(1, 2)},
+		"an unconditionally copied part":           {copyAsPart(true), nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
