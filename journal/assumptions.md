@@ -51,3 +51,12 @@ a worker that has just joined. A put that is still in flight needed [its own rul
 A direct write is known only to the store. Run A: nobody has written, and the store says so. Run B: someone has, and the store returns the old
 answer. The responses are equal. The same holds for `Date` and Last-Modified, for which the store is the only source. A probe can test only keys that
 it writes itself, at the time it runs, and a store can be stale for others or later. The start-up probe stays, because it catches a caching proxy.
+
+## An immutable file that is uploaded twice
+
+The attributes of a new immutable file are final after 2 s instead of 15 minutes. Run A: one PUT. Run B: two direct PUTs with the same bytes start in the same second, with other metadata, and the second is applied over 1 s late.
+After the worker's HEAD, every listing, `Date` and list of uploads is equal in both ([the table](attributes-of-new-files.md)). Only another HEAD of that key differs, and B can be chosen for any key.
+So a rule must send a second HEAD for every new file, which is the cost that the immutable rule exists to remove: no rule is right in B and free in A.
+
+B breaks the operator's promise, and only P3's 48 hours are at stake. P2 holds: once any response has the new attributes, the old ones end (`TestAttributesDoNotGoBackAfterABrokenPromise`).
+Sending that HEAD at the first read after 48 hours would cost the same number of requests. It also needs a deadline in each block's record and in the handover, which renews a request's time. It was not built.

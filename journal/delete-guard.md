@@ -94,3 +94,26 @@ The move no longer fails, though, so someone has to notice the missing file.
 `clients/05` stops at its intended refusal, as on `e32fee3`.
 
 **Audit.** One run of `takeover` with `-all-interfaces`, 120 s on three cores: 21,786 writes, three refused deletes, none of them needless, and no violation.
+
+## Why the records allow N9 no lower
+
+A refusal in N9 has this trace from one identity: a listing that lacks version v of a key after its write began, a later listing that has v, no read of v, and a DELETE. Two runs give it.
+
+| | The first listing | The second | The DELETE | Right answer |
+|---|---|---|---|---|
+| A | A poller | The poller | A cleanup that means any version | Admit |
+| B | `aws s3 sync`, which finds nothing to copy | `aws s3 rm --recursive` | The same program | Refuse: v was never copied |
+
+Every further field of a request was tried on paper as a way to tell them apart. Each fails for a B that real programs produce.
+
+| Evidence | The B that has A's value |
+|---|---|
+| Many listings have shown v | The same two commands beside that poller, or with an `aws s3 ls` and a dry run between them |
+| One connection got both listings | A script that copies and removes with one client |
+| The DELETE's connection has never listed | Any pool of connections, as in `aws s3 rm` |
+| No file under the prefix was read | A `sync` whose destination matches the outdated listing |
+| Long after the omission | A `sync` of a large tree |
+
+So a rule that admits an A admits its B, whose job then exits with 0 while its only copy expires in the trash. That is 79 to 84% of the refusals ([measured](bugs/check-of-the-delete-guard.md#n9-cannot-fall)).
+The rest are listings up to 2 s before Last-Modified. There, the records are equal to those of a real omission, because `Date` and Last-Modified have whole seconds and need only agree within 3 s, and the page
+can rest on a LIST from 30 s earlier. What does differ is already used: the address, the access key and the `User-Agent`. With any of them distinct, the rate is 0%.

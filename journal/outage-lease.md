@@ -27,7 +27,6 @@ looks the same, and lets two rings serve. The shortcut was removed: an orderly r
 ## Limits
 
 - One worker that stops for over 10 s ends the lease for all, until it answers again. After a crash that is the end of the outage.
-- A restore of the ring document must come L, not 11 s, after the last ring change. Otherwise the backup's ring can have had no lapse, and S13 does not apply.
 - In an outage, each worker asks every other about three times per store lease: calculated, 90 heartbeats a second and as many replies in a ring of 300. Rings above 16 were not run.
 - Absences, listings and commit markers end at the staleness bound as before. A mount needs listings for the directories that it does not know.
 
@@ -40,3 +39,28 @@ One seed in the first 5,000 broke the invariant, through a gap in S13 that is ol
 
 Four real workers had `--outage-lease 15m` and 5,000 pinned immutable files, and the emulator was stopped for ten minutes. All 5,808 native and 5,408 S3 reads in that time
 were right, the slowest in 0.1 s. That was one run. `TestOutageLease` pauses the store of three real workers for 15 s, kills them all, and confirms that they have stopped.
+
+## A lost document, and a restore within the lease
+
+Both were assumptions. Each had a rule after all, and each leaves a smaller case for which none exists.
+
+**A restore within L of the last ring change.** A cut-off ring is replaced by a worker that reaches only the store. Before L has passed, the document is restored and the old ring reads it, so its lease never lapses
+and S13 does not apply. The newcomer, which has lost the store meanwhile and lives on its own outage lease, settles by its timer. `TestScriptRestoreWithinTheOutageLeaseSettlesNoLaterEpoch` broke the invariant so.
+
+A wait for an outage lease now ends only with a store read that starts after it. If that read shows the newcomer's epoch, no restore has come within L, so the old ring has lapsed and needs S13's proof.
+It costs at most one poll, a second after a wait of minutes, and nothing without the flag. What remains is a restore that a second restore undoes between two reads of the newcomer: its reads are then those of a run without any.
+
+**A lost document and a shorter lease.** Only the document told a newcomer of L. Each worker with the flag now records it in the object `outage-lease` before it starts, and a first epoch waits for the recorded value.
+
+| Option | Verdict |
+|---|---|
+| A field of `policy.json` | Rejected. Operators edit, delete and restore that object, and it would need a new format. |
+| Lower the record once a ring with a shorter lease has settled | Rejected. A worker with the longer lease can be waiting outside that ring, and found the next one without a record. So it only rises, and `confirm-stopped` ends a needless wait. |
+| Read it whenever a worker adds itself, which would also cover a restored document | Rejected. Since it only rises, every restart of all workers would wait for a lease that was given up long ago. |
+
+**No rule covers the loss of the whole control prefix.** Run A: the first start of a cluster with L = 0. Run B: a ring with a lease L is cut off from the store and from the newcomer, and the prefix is emptied,
+or restored from before L. The newcomer has the same flags, an empty disk, the same answers from the store and no message in both. It must serve within seconds in A, and not for L in B. The old ring receives nothing that
+it would not in a plain outage, through which it must serve. Waiting for the largest permitted L at every first start would be safe, and would charge that to everyone who has no outage lease.
+
+Two existing scripts cut a ring off and restored its document in the same instant. The new read shifted their random numbers, and a poll that was in flight saw the restore, which ended that worker rightly.
+They now let such polls arrive first. Their assertions are unchanged.

@@ -142,6 +142,9 @@ func (w *worker) connectStore(ctx context.Context) (err error) {
 		if err == nil {
 			w.document, err = nodehost.OpenDocumentStore(ctx, control, w.config.Control, w.config.Logger)
 		}
+		if err == nil {
+			err = w.document.RecordOutageLease(ctx, w.config.OutageLease)
+		}
 		if failure, ok := errors.AsType[*object.Error](err); !ok ||
 			(failure.Status < 500 && !errors.Is(err, object.ErrConflict)) || errors.Is(err, object.ErrNotImplemented) {
 			break

@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"maps"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/membership"
@@ -32,10 +33,12 @@ type controlPrefix struct {
 	documentETag object.ETag
 	// joinTokens are keyed by address.
 	joinTokens map[string]ring.Incarnation
+	// outageLease is the longest with which a process has started.
+	outageLease time.Duration
 }
 
 func (s *simulation) copyControlPrefix() *controlPrefix {
-	return &controlPrefix{s.store.document, s.store.documentETag, maps.Clone(s.store.joinTokens)}
+	return &controlPrefix{s.store.document, s.store.documentETag, maps.Clone(s.store.joinTokens), s.store.outageLease}
 }
 
 func (p *process) getControlPrefix() *controlPrefix {
@@ -43,3 +46,9 @@ func (p *process) getControlPrefix() *controlPrefix {
 }
 
 func (p *process) usesCopy() bool { return p.s.store.copies[p.worker] != nil }
+
+// readOutageLease is the membership.Config.ReadOutageLease of p.
+func (p *process) readOutageLease(done func(time.Duration, error)) {
+	var lease time.Duration
+	p.callStore(storeJoinToken, "", func() error { lease = p.getControlPrefix().outageLease; return nil }, func(err error) { done(lease, err) })
+}

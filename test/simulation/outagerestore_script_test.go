@@ -1,10 +1,9 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
-
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 // restartWithOutageLease stops every worker by stop, takes a backup of the control prefix, and starts them with outageLease.
@@ -21,6 +20,12 @@ func (s *script) restartWithOutageLease(stop func(*worker)) (backup *controlPref
 	return backup
 }
 
+// cutOffAll returns once the polls that were in flight have arrived, so that none of them sees a later change of the store.
+func (s *script) cutOffAll() []*worker {
+	defer s.wait(100 * time.Millisecond)
+	return s.cutOff(s.workers...)
+}
+
 // The restored document does not show the outage lease of the ring that it has undone.
 func TestScriptRestoreFromBeforeTheOutageLeaseWaitsForIt(t *testing.T) {
 	for _, earlierLease := range []time.Duration{0, outageLease / 3} {
@@ -31,7 +36,7 @@ func TestScriptRestoreFromBeforeTheOutageLeaseWaitsForIt(t *testing.T) {
 			t.Run(name+" with "+earlierLease.String(), func(t *testing.T) {
 				s := newOutageScript(t, 2, earlierLease)
 				backup := s.restartWithOutageLease(stop)
-				old := s.cutOff(s.workers...)
+				old := s.cutOffAll()
 				s.restoreControlPrefix(backup)
 				s.startNewWorker()
 				s.wait(45 * time.Second)
@@ -58,7 +63,7 @@ func TestScriptConfirmationCoversTheLaterEpochs(t *testing.T) {
 func TestScriptRestoreOfDrainedRingWaitsForTheOutageLease(t *testing.T) {
 	s := newOutageScript(t, 2, outageLease)
 	backup := s.restartWithOutageLease(func(w *worker) { w.process.drain() })
-	old := s.cutOff(s.workers...)
+	old := s.cutOffAll()
 	s.restoreControlPrefix(backup)
 	s.startNewWorker()
 	s.wait(45 * time.Second)
@@ -66,15 +71,46 @@ func TestScriptRestoreOfDrainedRingWaitsForTheOutageLease(t *testing.T) {
 	s.expectTakeover(15*time.Second, 35*time.Second, old...)
 }
 
-// The store shows the new worker what it would show at a first start with the shorter lease.
-func TestKnownIssueLostDocumentHidesTheOutageLease(t *testing.T) {
+// Only the recorded lease tells the new worker that this is no first start.
+func TestScriptShorterLeaseAfterALostDocumentWaitsForTheLongerOne(t *testing.T) {
+	for _, shorterLease := range []time.Duration{0, outageLease / 3} {
+		s := newOutageScript(t, 2, outageLease)
+		s.restartWithOutageLease(func(w *worker) { w.process.drain() })
+		old := s.cutOffAll()
+		s.deleteDocument()
+		s.config.node.Membership.Settings.OutageLease = shorterLease
+		s.startNewWorker()
+		s.wait(45 * time.Second)
+		s.expectLeases(true, old...)
+		s.expectTakeover(15*time.Second, 35*time.Second, old...)
+	}
+}
+
+// The record is lost too, after the new worker has found it.
+func TestScriptFirstEpochWithoutARecordWaitsForItsOwnOutageLease(t *testing.T) {
 	s := newOutageScript(t, 2, outageLease)
 	s.restartWithOutageLease(func(w *worker) { w.process.drain() })
-	s.cutOff(s.workers...)
+	old := s.cutOffAll()
 	s.deleteDocument()
-	s.config.node.Membership.Settings.OutageLease = 0
 	s.startNewWorker()
-	s.runUntil(s.now+outageLease, nil)
-	t.Log(s.failure)
-	knownissue.Check(t, s.failure == nil, "no worker holds a lease under an epoch before a settled one")
+	s.store.outageLease = 0
+	s.wait(45 * time.Second)
+	s.expectLeases(true, old...)
+	s.expectTakeover(15*time.Second, 35*time.Second, old...)
+}
+
+// The old ring reads its own epoch again before its outage lease ends, so it has no lapse. The new worker misses the restore.
+func TestScriptRestoreWithinTheOutageLeaseSettlesNoLaterEpoch(t *testing.T) {
+	s := newOutageScript(t, 2, outageLease)
+	backup, old := s.copyControlPrefix(), slices.Clone(s.workers)
+	repairOldStore := s.applyEffect(effectDrop, matchStore(old...))
+	successor := s.addWorker()
+	s.applyEffect(effectDrop, matchCut(successor))
+	s.startProcess(successor)
+	s.wait(outageLease - 5*time.Second)
+	s.applyEffect(effectDrop, matchStore(successor))
+	s.restoreControlPrefix(backup)
+	repairOldStore()
+	s.wait(2 * outageLease)
+	s.expectLeases(true, old...)
 }

@@ -86,6 +86,8 @@ func (s *simulation) startProcess(w *worker) {
 		s.resetClock(w)
 	}
 	w.process = &process{worker: w, s: s, acceptedBranches: map[uint64]bool{}}
+	prefix := w.process.getControlPrefix()
+	prefix.outageLease = max(prefix.outageLease, s.config.node.Membership.Settings.OutageLease)
 	w.process.startIncarnation()
 }
 
@@ -102,6 +104,9 @@ func (p *process) startIncarnation() {
 	}
 	config.Membership.Settings.Location = p.location
 	config.Membership.Seed = s.random.Uint64()
+	if s.store.outageLease > 0 { // Without the object, the read only delays a first epoch.
+		config.Membership.ReadOutageLease = p.readOutageLease
+	}
 	if s.config.hasPolicies {
 		config.Membership.ReadPolicy, config.OnImmutableChange = p.readPolicy, s.checkImmutableChange
 	}

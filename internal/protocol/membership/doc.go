@@ -73,7 +73,8 @@
 // So an epoch's writer ends the outage leases of its own epochs within a store lease. The document has the longest outage
 // lease of the other unsettled epochs, and a worker that was no member of all those waits for it in the timeout of S5.
 // A worker whose own outage lease exceeds the document's, or that finds no member there, counts that too, because the
-// document can be a restored one.
+// document can be a restored one. That timeout ends only with a store request that starts after it and shows no restore.
+// Each worker records its outage lease in a second object before it starts, and a first epoch has the longest recorded one.
 //
 // Why a fenced member has no lease under e: a store request that returned e started before f was written, so its
 // arbitration lease has ended. And k+1 of its witnesses never grant under e again, and their last grants have ended.

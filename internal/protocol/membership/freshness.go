@@ -16,20 +16,3 @@ func (m *Machine) HasSettledPolicy(version uint64) bool { return m.settledPolicy
 func (m *Machine) hasProposedPolicy() bool {
 	return m.proposedPolicy.GetVersion() > m.current.Policy.GetVersion()
 }
-
-// readPolicy calls done, possibly at once, with a policy that the store has held since the call. It does not after an error.
-func (m *Machine) readPolicy(done func(*freshness.Policy)) {
-	if m.config.ReadPolicy == nil {
-		done(nil)
-		return
-	}
-	m.nextWriteAt = m.host.Now().Add(m.getStoreTimeout())
-	m.config.ReadPolicy(func(policy *freshness.Policy, err error) {
-		switch {
-		case err != nil:
-			m.writeError, m.writeErrorAt, m.nextWriteAt = err, m.host.Now(), m.host.Now().Add(m.addJitter(tickInterval))
-		case m.phase == PhaseJoining && m.current == nil:
-			done(policy)
-		}
-	})
-}

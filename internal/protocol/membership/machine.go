@@ -26,6 +26,9 @@ type Config struct {
 	// ReadPolicy, if it is not nil, reads the freshness rules from the store's policy object for a first epoch (S14). done runs
 	// as a later event.
 	ReadPolicy func(done func(*freshness.Policy, error))
+	// ReadOutageLease, if it is not nil, reads the longest outage lease that a worker has recorded in the store, for a first
+	// epoch (S15). The caller of New has recorded that of Settings. done runs as a later event.
+	ReadOutageLease func(done func(time.Duration, error))
 	// Previous is the final Status of the previous incarnation in this process, if any. A worker that keeps getting
 	// removed waits longer and longer before it joins again.
 	Previous Status

@@ -121,16 +121,36 @@ func (m *Machine) startNewCluster(restored ring.Document, expectedETag object.ET
 // The epoch names previous as its predecessor, or a late read of that would look like a restore.
 func (m *Machine) writeFirstEpoch(previous ring.Document, expectedETag object.ETag) {
 	if m.host.Now() >= m.nextWriteAt && m.settingsRefusal == nil { // S10
-		m.readPolicy(func(policy *freshness.Policy) { // S14
-			epochID := m.random.Uint64()
-			m.write(ring.Document{
-				FormatVersion: ring.FormatVersion, ClusterID: previous.ClusterID, Epoch: previous.Epoch + 1,
-				EpochID: epochID, PreviousEpochID: previous.EpochID, BranchID: epochID,
-				Members: []ring.Member{m.config.Self}, Settings: m.config.Settings, Policy: previous.Policy.SelectNewer(policy),
-				EarlierOutageLease: m.getFirstOutageLease(previous), // S15
-			}, expectedETag)
+		readForFirstEpoch(m, m.config.ReadOutageLease, func(recordedLease time.Duration) { // S15
+			readForFirstEpoch(m, m.config.ReadPolicy, func(policy *freshness.Policy) { // S14
+				epochID := m.random.Uint64()
+				m.write(ring.Document{
+					FormatVersion: ring.FormatVersion, ClusterID: previous.ClusterID, Epoch: previous.Epoch + 1,
+					EpochID: epochID, PreviousEpochID: previous.EpochID, BranchID: epochID,
+					Members: []ring.Member{m.config.Self}, Settings: m.config.Settings, Policy: previous.Policy.SelectNewer(policy),
+					EarlierOutageLease: max(m.getFirstOutageLease(previous), recordedLease),
+				}, expectedETag)
+			})
 		})
 	}
+}
+
+// readForFirstEpoch calls done with a value that the store has held since the call, or at once with the zero value if read is
+// nil. It does not call done after an error.
+func readForFirstEpoch[T any](m *Machine, read func(func(T, error)), done func(T)) {
+	if read == nil {
+		done(*new(T))
+		return
+	}
+	m.nextWriteAt = m.host.Now().Add(m.getStoreTimeout())
+	read(func(value T, err error) {
+		switch {
+		case err != nil:
+			m.writeError, m.writeErrorAt, m.nextWriteAt = err, m.host.Now(), m.host.Now().Add(m.addJitter(tickInterval))
+		case m.current == nil && m.phase < PhaseMember:
+			done(value)
+		}
+	})
 }
 
 // write is the conditional put of S1.

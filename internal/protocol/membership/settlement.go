@@ -64,15 +64,25 @@ func (m *Machine) startSettlementTimeout() {
 }
 
 func (m *Machine) settleAfter(epoch uint64, timeout time.Duration) {
+	// Until the timeout, a restore can renew an earlier outage lease that has never lapsed. Only a later read rules that out (S15).
 	m.host.AfterFunc(clock.AddDrift(timeout), func() {
-		switch {
-		case m.phase == PhaseEnded:
-		case m.hasStoreLapsed && m.config.Settings.OutageLease > 0: // S13: an epoch that a restore has undone can have one.
-			m.settleAfter(epoch, tickInterval)
-		default:
-			m.markSettled(epoch)
+		var minReadAt clock.Time
+		if timeout > m.config.StoreLease {
+			minReadAt = m.host.Now()
 		}
+		m.finishTimeout(epoch, minReadAt)
 	})
+}
+
+func (m *Machine) finishTimeout(epoch uint64, minReadAt clock.Time) {
+	hasLapsed := m.hasStoreLapsed && m.config.Settings.OutageLease > 0 // S13: an epoch that a restore has undone can have one.
+	switch {
+	case m.phase == PhaseEnded:
+	case hasLapsed, m.readAt < minReadAt:
+		m.host.AfterFunc(clock.AddDrift(tickInterval), func() { m.finishTimeout(epoch, minReadAt) })
+	default:
+		m.markSettled(epoch)
+	}
 }
 
 // markSettled records that epoch is settled, and acts on all that is settled by now.

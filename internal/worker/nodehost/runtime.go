@@ -114,7 +114,7 @@ func (r *Runtime) createNode() {
 	config := r.config.Node
 	config.Membership.Self.Incarnation, config.Membership.Seed = ring.Incarnation(rand.Uint64()|1), rand.Uint64()
 	config.Membership.GetStepCount = clock.GetStepCount
-	config.Membership.ReadPolicy = (*host)(r).readPolicy
+	config.Membership.ReadPolicy, config.Membership.ReadOutageLease = (*host)(r).readPolicy, (*host)(r).readOutageLease
 	if r.config.Store != nil {
 		config.Membership.Connectivity = (*host)(r)
 	}

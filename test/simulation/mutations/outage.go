@@ -20,5 +20,7 @@ var outageMutations = []mutation{
 	removeRule("S15 A new member has ended no earlier outage lease", outageFile, "m.settledEpoch >= m.joinedEpoch ||", "true ||"),
 	removeRule("S13: a worker with a lapse settles no round", membershipDirectory+"settlement.go", "= m.hasStoreLapsed;", "= false;"),
 	removeRule("S13: a worker with a lapse outwaits no outage lease", membershipDirectory+"settlement.go", "m.hasStoreLapsed && m.config", "false && m.config"),
+	removeRule("S15 A first epoch waits for the recorded outage lease", membershipDirectory+"proposal.go", "(previous), recordedLease)", "(previous))"),
+	removeRule("S15 The wait ends with a later read", membershipDirectory+"settlement.go", "hasLapsed, m.readAt < minReadAt:", "hasLapsed:"),
 	removeRule("S15 A first epoch waits for the outage lease", outageFile, "max(m.config.Settings.OutageLease, previous", "max(previous"),
 }
