@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
@@ -23,8 +24,16 @@ func (t *nodeTable) enterDirectories(timeout time.Duration, ids ...uint64) (leav
 	var deadline <-chan time.Time
 	for {
 		leave, barrier := t.tryEnterDirectories(ids)
-		if barrier == nil {
+		if leave != nil {
 			return leave, nil
+		}
+		if barrier == nil { // A directory is spilled.
+			for _, id := range ids {
+				if n, _ := t.get(id); n == nil {
+					return nil, syscall.ESTALE
+				}
+			}
+			continue
 		}
 		if deadline == nil {
 			deadline = time.After(timeout)
@@ -42,7 +51,10 @@ func (t *nodeTable) tryEnterDirectories(ids []uint64) (leave func(), barrier *re
 	defer t.mu.RUnlock()
 	directories := make([]*node, len(ids))
 	for index, id := range ids {
-		directories[index] = t.byID[id]
+		if directories[index] = t.byID[id]; directories[index] == nil {
+			return nil, nil
+		}
+		directories[index].markUsed()
 		for _, barrier := range t.barriers {
 			if directories[index].path.HasPrefix(barrier.source) {
 				return nil, barrier
@@ -86,7 +98,7 @@ func (t *nodeTable) blockDirectory(ctx context.Context, source object.Path) (unb
 	var busy []*node
 	t.mu.Lock()
 	t.barriers = append(t.barriers, barrier)
-	for _, n := range t.byID {
+	for n := range t.spill.resident {
 		if !isIdle(n) && n.path.HasPrefix(source) {
 			busy = append(busy, n)
 		}

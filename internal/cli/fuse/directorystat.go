@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/client"
@@ -31,7 +30,7 @@ const (
 // it open, that time is constant: tar fails if it changes meanwhile. A failed listing fails the stat, because any time could
 // misplace the directory in a rotation. The root belongs to none.
 func (f *fileSystem) readDirectoryTime(directory object.Path, nodeID uint64, callerID uint32) (time.Time, error) {
-	timeout, isRoot := f.Timeout, nodeID == gofuse.FUSE_ROOT_ID
+	timeout, isRoot := f.Timeout, nodeID == rootID
 	if isRoot {
 		timeout = min(timeout, rootComparisonTimeout)
 	}

@@ -2,13 +2,14 @@ package fuse
 
 import (
 	"fmt"
+	"log/slog"
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
 func TestEvictionKeepsOpenFilesAndIDs(t *testing.T) {
-	table := newNodeTable("bucket/")
+	table := newNodeTable("bucket/", t.TempDir(), slog.Default())
 	table.maxClosedFileCount = 4
 	newKey := func(index int) nodeKey {
 		return nodeKey{object.Path(fmt.Sprint("bucket/", index)), object.Fingerprint{ETag: object.ETag{Form: 1}, Size: 1}}

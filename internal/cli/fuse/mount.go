@@ -27,11 +27,13 @@ type Config struct {
 	// Prefix is the root directory. It ends in a slash.
 	Prefix     object.Path
 	MountPoint string
-	// SpoolDirectory holds the content of files that are open for writing.
+	// SpoolDirectory holds the content of files that are open for writing, and the nodes of idle directories.
 	SpoolDirectory string
 	// Timeout bounds each request other than an upload or a copy. A request that exceeds it fails with EIO.
 	Timeout time.Duration
-	// DirectReadSize is the file size from which read(2) bypasses the page cache. 0 means never.
+	// DirectReadSize is the file size from which read(2) bypasses the page cache. 0 means never, and is the default, because
+	// small reads are then 17 times as fast and the processes of a host share one copy. Set it for a single reader with 1 MiB calls on
+	// a mount without root, which it makes about twice as fast. See journal/mount-reads.md.
 	DirectReadSize int64
 	// AllowsOtherUsers gives every local user the access of the client's key.
 	AllowsOtherUsers bool
@@ -52,7 +54,7 @@ func Serve(ctx context.Context, config Config, onMounted func()) (err error) {
 	if err := prepareMountPoint(config.MountPoint); err != nil {
 		return err
 	}
-	paths, nodes := &pathTable{byPath: map[object.Path]*openPath{}}, newNodeTable(config.Prefix)
+	paths, nodes := &pathTable{byPath: map[object.Path]*openPath{}}, newNodeTable(config.Prefix, config.SpoolDirectory, config.Logger)
 	f := &fileSystem{
 		RawFileSystem:  gofuse.NewDefaultRawFileSystem(),
 		Config:         config,

@@ -3,6 +3,8 @@ package fuse
 import (
 	"container/list"
 	"hash/maphash"
+	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -10,6 +12,8 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 )
+
+const rootID = gofuse.FUSE_ROOT_ID
 
 type nodeKind uint8
 
@@ -43,11 +47,15 @@ type node struct {
 	totalLookupCount atomic.Int64
 	// descendant is the relative path of a file under a directory, or nil. Its stat saves a listing.
 	descendant atomic.Pointer[object.Path]
+	// isUsed is set if a directory was used since the last sweep.
+	isUsed atomic.Bool
 
 	// The fields below are guarded by nodeTable.mu.
 	path object.Path
 	// lookupCount is the kernel's reference count of a directory.
 	lookupCount uint64
+	// hasSpilledRecord is set for a directory that was restored from the spillTable.
+	hasSpilledRecord bool
 	// openCount handles keep a file from eviction. While it is 0, closedElement is the file's element of closedFiles.
 	openCount     int
 	closedElement *list.Element
@@ -71,12 +79,17 @@ type nodeTable struct {
 	closedFiles        list.List
 	maxClosedFileCount int
 	seeds              [2]maphash.Seed
+	spill              spillState
 }
 
-func newNodeTable(root object.Path) *nodeTable {
+func newNodeTable(root object.Path, spoolDirectory string, logger *slog.Logger) *nodeTable {
 	t := &nodeTable{
-		lastID: gofuse.FUSE_ROOT_ID - 1, byID: map[uint64]*node{}, byKey: map[nodeKey]*node{},
+		lastID: rootID - 1, byID: map[uint64]*node{}, byKey: map[nodeKey]*node{},
 		maxClosedFileCount: defaultMaxClosedFileCount, seeds: [...]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()},
+		spill: spillState{
+			directory: spoolDirectory, logger: logger, sweepInterval: defaultSweepInterval,
+			resident: map[*node]struct{}{}, forgottenIDs: map[uint64]bool{},
+		},
 	}
 	t.reference(nodeKey{path: root})
 	return t
@@ -85,8 +98,15 @@ func newNodeTable(root object.Path) *nodeTable {
 // get returns the node and its current path, or nil for a file that has been evicted.
 func (t *nodeTable) get(id uint64) (*node, object.Path) {
 	t.mu.RLock()
-	defer t.mu.RUnlock()
 	if n := t.byID[id]; n != nil {
+		defer t.mu.RUnlock()
+		n.markUsed()
+		return n, n.path
+	}
+	t.mu.RUnlock()
+	t.mu.Lock()
+	defer t.unlockAfterSweep()
+	if n := t.getLocked(id); n != nil {
 		return n, n.path
 	}
 	return nil, ""
@@ -95,13 +115,16 @@ func (t *nodeTable) get(id uint64) (*node, object.Path) {
 // reference records one lookup of the directory or version, and adds its node if the table has none.
 func (t *nodeTable) reference(key nodeKey) *node {
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	n := t.byKey[key]
+	defer t.unlockAfterSweep()
+	n := t.findLocked(key)
 	if n == nil {
 		n = &node{path: key.path, version: key.version}
 		if key.version.Exists() {
 			n.kind = versionNode
 			n.id, n.generation = t.deriveIDLocked(key)
+		} else {
+			n.markUsed()
+			t.addResidentLocked(n)
 		}
 		t.byKey[key] = n
 	}
@@ -133,13 +156,14 @@ func (t *nodeTable) referenceLocked(n *node) {
 // forget ignores files, which leave by eviction.
 func (t *nodeTable) forget(id, lookupCount uint64) {
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	n := t.byID[id]
-	if n == nil || n.kind != directoryNode || id == gofuse.FUSE_ROOT_ID {
+	defer t.unlockAfterSweep()
+	n := t.getLocked(id)
+	if n == nil || n.kind != directoryNode || id == rootID {
 		return
 	}
 	n.lookupCount -= min(lookupCount, n.lookupCount)
 	if n.lookupCount == 0 {
+		t.removeResidentLocked(n)
 		t.removeLocked(n)
 	}
 }
@@ -163,8 +187,10 @@ func (t *nodeTable) unlinkLocked(n *node) bool {
 // dead, and a new file can have the fingerprint of a removed one.
 func (t *nodeTable) unlink(key nodeKey) {
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	delete(t.byKey, key)
+	defer t.unlockAfterSweep()
+	if n := t.findLocked(key); n != nil {
+		t.unlinkLocked(n)
+	}
 }
 
 func (t *nodeTable) unlinkDirectory(path object.Path) { t.unlink(nodeKey{path: path}) }
@@ -172,8 +198,16 @@ func (t *nodeTable) unlinkDirectory(path object.Path) { t.unlink(nodeKey{path: p
 // find returns nil if the table lacks the directory or version.
 func (t *nodeTable) find(key nodeKey) *node {
 	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return t.byKey[key]
+	n := t.byKey[key]
+	n.markUsed()
+	isSpilled := n == nil && t.findSpilledIDLocked(key) != 0
+	t.mu.RUnlock()
+	if !isSpilled {
+		return n
+	}
+	t.mu.Lock()
+	defer t.unlockAfterSweep()
+	return t.findLocked(key)
 }
 
 func (t *nodeTable) findDirectory(path object.Path) *node { return t.find(nodeKey{path: path}) }
@@ -199,11 +233,13 @@ func (t *nodeTable) recordDescendant(path object.Path) {
 // moveDirectories follows the kernel, which keeps the directory entries under a renamed directory.
 func (t *nodeTable) moveDirectories(source, destination object.Path) {
 	t.mu.Lock()
-	defer t.mu.Unlock()
+	defer t.unlockAfterSweep()
+	for _, id := range slices.Concat(t.spill.table.listIDs(source), t.spill.table.listIDs(destination)) {
+		t.getLocked(id)
+	}
 	var linked []*node
-	for _, n := range t.byID {
+	for n := range t.spill.resident {
 		switch {
-		case n.kind != directoryNode:
 		case n.path.HasPrefix(destination):
 			t.unlinkLocked(n)
 		case n.path.HasPrefix(source):
