@@ -58,9 +58,11 @@ type fileSystem struct {
 	directories  handleTable[directoryStream]
 	blocks       blockTable
 	// readCredits has the credits of threads for lookups that fetch a first block.
-	readCredits creditTable
-	missCredits missCredits
-	streams     streamGroup
+	readCredits   creditTable
+	missCredits   missCredits
+	createStreaks createStreaks
+	columnPolicy  columnPolicy
+	streams       streamGroup
 	// releases is locked for reading during each RELEASE of a shared file.
 	releases sync.RWMutex
 	// device is the mount's device number, which is known once it serves.

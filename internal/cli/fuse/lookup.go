@@ -202,7 +202,14 @@ func (f *fileSystem) lookUpStored(path object.Path, callerID uint32, out *gofuse
 			return f.statWithFirstBlock(ctx, path, callerID)
 		}
 	}
-	key, err := f.resolve(path, timeout, stat)
+	resolve := func() (nodeKey, error) { return f.resolve(path, timeout, stat) }
+	var key nodeKey
+	var err error
+	if isKnownDirectory { // It can exist without a key.
+		key, err = resolve()
+	} else {
+		key, err = f.resolveProbablyNew(path, resolve)
+	}
 	// A directory is only a step towards a key, whose own lookup decides. A cached one is checked by stat and opendir.
 	isUnchecked := isKnownDirectory && !isStrict && err != nil && isTransient(object.ToError(err))
 	if isUnchecked {

@@ -65,6 +65,7 @@ func (f *fileSystem) createFile(path object.Path, in *gofuse.CreateIn, out *gofu
 	n := f.nodes.referenceShared(s)
 	s.markChanged(f.openSharedLocked(s, in.Pid, in.Flags, true, &out.OpenOut), 0)
 	f.directoryTimes.recordChange(getParent(path))
+	f.createStreaks.recordCreate(path)
 	f.fillEntry(n, path, &out.EntryOut)
 	return nil
 }

@@ -24,6 +24,8 @@ type reader struct {
 	version    object.Fingerprint
 	// needsBlocksAhead is set if the mount reads ahead for the kernel.
 	needsBlocksAhead bool
+	// isColumnRead is set if the columnPolicy has selected direct reads.
+	isColumnRead bool
 	// fillEnd is where the last READ for the page cache ended, and sequenceLength the bytes of the consecutive ones up to there.
 	fillEnd, sequenceLength atomic.Int64
 
@@ -33,6 +35,7 @@ type reader struct {
 	renameCount int
 	// nextOffset is where the last direct read ended.
 	nextOffset int64
+	totals     directReadTotals
 	// stream reads ahead of nextOffset. It is nil until two reads are contiguous.
 	stream       *client.File
 	cancelStream context.CancelFunc
@@ -43,10 +46,12 @@ func (f *fileSystem) openVersion(n *node, path object.Path, out *gofuse.OpenOut)
 	f.nodes.pin(n)
 	r := &reader{openedPath: path, version: version, path: path, nextOffset: -1}
 	r.needsBlocksAhead = version.Size > blockSize && !hasLargeReadAhead(f.device.Load())
+	r.isColumnRead = f.canMapDirectFiles && f.columnPolicy.selectsDirectReads(path, version.Size)
 	r.file.Store(f.Client.OpenVersion(context.Background(), path, version))
 	h := &handle{path: f.paths.acquire(path), node: n, reader: r}
 	*out = gofuse.OpenOut{Fh: f.handles.add(h), OpenFlags: gofuse.FOPEN_KEEP_CACHE | gofuse.FOPEN_NOFLUSH}
-	if f.DirectReadSize > 0 && version.Size >= f.DirectReadSize && f.canMapDirectFiles {
+	isLarge := f.DirectReadSize > 0 && version.Size >= f.DirectReadSize
+	if f.canMapDirectFiles && (isLarge || r.isColumnRead) {
 		out.OpenFlags |= gofuse.FOPEN_DIRECT_IO
 	}
 }
@@ -101,11 +106,17 @@ func (f *fileSystem) readVersion(r *reader, in *gofuse.ReadIn, buffer []byte) (g
 		return gofuse.ReadResultData(nil), nil
 	}
 	if !isDirectRead(in) {
+		if r.isColumnRead { // Each mapping of such an open drops the file's pages.
+			f.columnPolicy.preferPageCache(r.openedPath)
+		}
 		return f.fillPages(r, in.Pid, buffer, offset)
 	}
 	r.mu.Lock()
 	isContiguous := offset == r.nextOffset
 	r.nextOffset = offset + int64(len(buffer))
+	if r.isColumnRead && r.totals.add(int64(len(buffer)), r.version.Size) {
+		f.columnPolicy.preferPageCache(r.openedPath)
+	}
 	if isContiguous {
 		data, err := f.readStreamLocked(r, buffer, offset)
 		if err == nil {

@@ -12,6 +12,7 @@ import (
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/loxbridge/ringcache/internal/clientrouter"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -20,6 +21,8 @@ const (
 	readAheadSize = 8 << 20
 	// firstBlockTimeout is how long a lookup waits for bytes that nobody has asked for.
 	firstBlockTimeout = time.Second
+	// maxPrefetchedSize is how much of a file a lookup has the workers fetch, which is one store request.
+	maxPrefetchedSize = 4 * blockSize
 	// blocksAhead are fetched ahead of a sequential reader, if the kernel's own read-ahead is small.
 	blocksAhead = 8
 	// maxFillDistance is how far from the end of the last READ another can start and still continue its sequence.
@@ -53,8 +56,8 @@ func (f *fileSystem) statWithFirstBlock(ctx context.Context, path object.Path, c
 	readCtx, cancel := context.WithTimeout(ctx, min(firstBlockTimeout, f.Timeout/4))
 	defer cancel()
 	buffer := blockBuffers.Get().(*[blockSize]byte)
-	count, version, err := f.Client.ReadInto(readCtx, path, buffer[:], 0)
-	if b := (&block{blockKey: key, version: version, buffer: buffer}); err == nil && count > 0 && f.blocks.tryAdd(b) {
+	version, err := clientrouter.Get(f.Client).ReadFirstBlock(readCtx, path, buffer, maxPrefetchedSize)
+	if b := (&block{blockKey: key, version: version, buffer: buffer}); err == nil && version.Size > 0 && f.blocks.tryAdd(b) {
 		f.blocks.release(b, 0)
 	} else {
 		blockBuffers.Put(buffer)
@@ -77,7 +80,7 @@ func (f *fileSystem) statWithFirstBlock(ctx context.Context, path object.Path, c
 
 // fillPages serves a READ of the thread callerID for the page cache. buffer ends within the version.
 func (f *fileSystem) fillPages(r *reader, callerID uint32, buffer []byte, offset int64) (gofuse.ReadResult, error) {
-	if offset == 0 && r.version.Size <= blockSize {
+	if offset == 0 && r.version.Size <= maxPrefetchedSize {
 		f.readCredits.addReward(uint64(callerID))
 	}
 	for filledCount, deadline := 0, time.Now().Add(f.Timeout); ; {

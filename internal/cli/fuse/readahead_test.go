@@ -32,6 +32,9 @@ func TestReadAhead(t *testing.T) {
 	f.runInDirectory("cold-small-files", testColdSmallFiles)
 	f.runInDirectory("failed-first-block", testFailedFirstBlock)
 	f.runInDirectory("concurrent-search", testConcurrentSearch)
+	f.runInDirectory("cold-files-of-several-blocks", testColdFilesOfSeveralBlocks)
+	f.runInDirectory("column-reads", testColumnReadsBypassThePageCache)
+	f.runInDirectory("create-streak", testCreateStreak)
 }
 
 // delayRequests delays the operation under key, and returns the ID of the fault.

@@ -1,0 +1,106 @@
+//go:build fuse && linux
+
+package fuse_test
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"runtime"
+	"syscall"
+
+	"github.com/loxbridge/ringcache/internal/tools/dataset"
+)
+
+// A file of up to four blocks takes one store request.
+func testColdFilesOfSeveralBlocks(f fixture) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	f = f.startOwnMount()
+	const fileCount = 4
+	content := string(dataset.Generate(3, 2_828_486))
+	for index := range fileCount + 1 {
+		f.putDirectly(fmt.Sprint("sample-", index), content)
+	}
+	f.checkMounted("sample-0", content)
+	getHeadCount, getGetCount := f.countRequests("sample-", "HeadObject"), f.countRequests("sample-", "GetObject")
+	for index := range fileCount {
+		f.checkMounted(fmt.Sprint("sample-", index+1), content)
+	}
+	f.checkEqual("the counts of HEAD and GET", fmt.Sprint(getHeadCount(), getGetCount()), fmt.Sprint(0, fileCount))
+}
+
+// usesPageCache reads the first page of key twice, and has the version removed in between.
+func (f fixture) usesPageCache(key string, content []byte) bool {
+	f.put(key, content)
+	file, page := f.open(key, os.O_RDONLY), make([]byte, 4096)
+	f.checkBytes(file, content[:len(page)])
+	f.removeVersion(key)
+	_, err := file.ReadAt(page, 0)
+	if err != nil {
+		f.checkError(err, syscall.ESTALE)
+	}
+	return err == nil
+}
+
+func testColumnReadsBypassThePageCache(f fixture) {
+	content := dataset.Generate(4, 4<<20)
+	for name, test := range map[string]struct {
+		read          func(*os.File)
+		usesPageCache bool
+	}{
+		"columns": {func(file *os.File) { f.checkBytes(file, content[:1<<20]) }, false},
+		"whole":   {func(file *os.File) { f.checkBytes(file, content) }, true},
+		"small-calls": {func(file *os.File) {
+			for index := range 64 {
+				f.checkBytes(file, content[index<<10:][:1<<10])
+			}
+		}, true},
+		"mapping": {func(file *os.File) {
+			mapping, err := syscall.Mmap(int(file.Fd()), 0, len(content), syscall.PROT_READ, syscall.MAP_PRIVATE)
+			f.check(err)
+			f.checkEqual("the mapping", string(mapping[:8]), string(content[:8]))
+			f.check(syscall.Munmap(mapping))
+		}, true},
+	} {
+		f.put(name+"/first.parquet", content)
+		test.read(f.open(name+"/first.parquet", os.O_RDONLY))
+		if actual := f.usesPageCache(name+"/second.parquet", content); actual != test.usesPageCache {
+			f.Errorf("after a reader of %s, the next open uses the page cache: %t, expected %t", name, actual, test.usesPageCache)
+		}
+	}
+}
+
+func testCreateStreak(f fixture) {
+	createdCount := 0
+	createFiles := func(count int) {
+		for range count {
+			createdCount++
+			f.check(os.WriteFile(f.getPath(fmt.Sprint("created-", createdCount)), nil, 0o644))
+		}
+	}
+	// A busy machine can delay some listings until they are hedged.
+	getHeadCount := f.countRequests("created-", "HeadObject")
+	f.waitUntil("a create takes no HEAD", func() bool {
+		headCount := getHeadCount()
+		createFiles(1)
+		return getHeadCount() == headCount
+	})
+	// The listing finds direct writes, also behind more names than it reads.
+	for _, name := range []string{"file", "directory", "hidden"} {
+		createFiles(8)
+		key := name
+		if name != "file" {
+			key += "/f"
+			f.putDirectly(name+".txt", "x")
+		}
+		for index := 0; name == "hidden" && index < 20; index++ {
+			f.putDirectly(fmt.Sprint(name, "-", index), "x")
+		}
+		f.putDirectly(key, "direct")
+		f.checkMounted(key, "direct")
+	}
+	createFiles(8)
+	_, err := os.OpenFile(f.getPath("created-1"), os.O_CREATE|os.O_EXCL, 0o644)
+	f.checkError(err, fs.ErrExist)
+}
