@@ -17,7 +17,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/system/rawsocket"
 )
 
-// listTransport sends requests without a body on the caller's goroutine. An http.Transport passes each request and response
+// listTransport sends LISTs and HEADs on the caller's goroutine. An http.Transport passes each request and response
 // through two more goroutines, and its system calls wake the scheduler's monitor thread. For the steady trickle of a
 // worker's refreshes, those wake-ups cost more than the pages do (journal/cost-of-an-operation.md).
 type listTransport struct {
