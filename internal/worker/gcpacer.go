@@ -12,6 +12,9 @@ const (
 	// The garbage may be the allocations of collectionSpacing balance intervals, minGarbageBytes, or the live heap divided
 	// by liveHeapDivisor.
 	collectionSpacing, minGarbageBytes, liveHeapDivisor = 8, 24 << 20, 16
+	// A burst in a heap of metadata may leave only minBurstBytes, or the live heap divided by metadataHeapDivisor. Loading
+	// a file allocates three times what stays.
+	minBurstBytes, metadataHeapDivisor = 56 << 20, 8
 )
 
 // gcPacer bounds the garbage by the cost of a collection and by the allocation rate, not by the live heap. Snapshots and
@@ -25,19 +28,21 @@ type gcPacer struct {
 }
 
 // update runs once per balanceInterval.
-func (p *gcPacer) update() {
+func (p *gcPacer) update(metadataBytes int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	metrics.Read(samples)
-	if p.selectPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()) {
+	if p.selectPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64(), uint64(metadataBytes)) {
 		debug.SetGCPercent(p.percent)
 	}
 }
 
 // selectPercent reports whether it has changed p.percent. It ignores small changes, because each stops the world.
-func (p *gcPacer) selectPercent(allocatedBytes, liveBytes, scannedBytes uint64) (isChanged bool) {
+func (p *gcPacer) selectPercent(allocatedBytes, liveBytes, scannedBytes, metadataBytes uint64) (isChanged bool) {
 	p.peakBytes = max(allocatedBytes-p.allocatedBytes, p.peakBytes-p.peakBytes/collectionSpacing)
 	p.allocatedBytes = allocatedBytes
-	garbageBytes := max(scannedBytes*maxGCPercent/100, p.peakBytes*collectionSpacing, minGarbageBytes, liveBytes/liveHeapDivisor)
+	otherBytes := liveBytes - min(metadataBytes*5/4, liveBytes)
+	burstBytes := min(p.peakBytes*collectionSpacing, max(otherBytes*maxGCPercent/100, minBurstBytes, liveBytes/metadataHeapDivisor))
+	garbageBytes := max(scannedBytes*maxGCPercent/100, burstBytes, minGarbageBytes, liveBytes/liveHeapDivisor)
 	percent := int(min(100*garbageBytes/max(liveBytes, 1), maxGCPercent))
 	isChanged = percent > p.percent*3/2 || percent < p.percent*2/3
 	if isChanged {

@@ -107,7 +107,6 @@ func (w *worker) balanceMemory(ctx context.Context) {
 	ticker := time.NewTicker(balanceInterval)
 	defer ticker.Stop()
 	for heapLimit := int64(0); ; {
-		pacer.update()
 		var metadataBytes int64
 		minBlockLimit, metadataLimit := w.budget.divideCacheable(w.cache.GetPinnedMemory())
 		w.runtime.Inspect(func(n *node.Node) {
@@ -115,6 +114,7 @@ func (w *worker) balanceMemory(ctx context.Context) {
 			stats := n.Coherence.GetStats()
 			metadataBytes = stats.EntryBytes + stats.ViewBytes
 		})
+		pacer.update(metadataBytes)
 		// An eighth more covers the garbage of refreshes, and growth until the next tick.
 		blockLimit := w.budget.cacheable - metadataBytes*9/8
 		cacheStats := w.cache.GetStats()
