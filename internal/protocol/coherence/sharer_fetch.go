@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/loxbridge/ringcache/internal/clock"
-	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/peer"
 	"github.com/loxbridge/ringcache/internal/protocol/recovery"
 	"github.com/loxbridge/ringcache/internal/protocol/span"
@@ -161,9 +160,7 @@ func (s *sharer) applyStatus(w *watch, f *fetch, status *viewStatus, sentAt cloc
 	case f.isExtension:
 		s.extendReplica(w, accepted, status, placement)
 	default:
-		s.addToReplica(r, accepted, status, func(path object.Path) bool {
-			return placement == r.epoch || r.epoch.owns(path.Hash())
-		})
+		s.addToReplica(r, accepted, status, func(hash uint64) bool { return placement == r.epoch || r.epoch.owns(hash) })
 	}
 	if r := w.replica; r != nil {
 		r.expiresAt = max(r.expiresAt, w.expiresAt) // R8

@@ -28,13 +28,32 @@ type replicaTable struct {
 	bytes         int64
 	evictionStart int
 	paths         pathBuilder
+	// addedOffsets and addedHashes are buffers for one installation.
+	addedOffsets []uint32
+	addedHashes  []uint64
 }
 
 func (t *replicaTable) getShard(hash uint64) *recordShard {
 	return &t.shards[uint8(hash)]
 }
 
-// updateIndex inserts or removes records of r. Each slot is a CPU cache miss, so those of a batch are loaded together.
+// insertRecords indexes records of r. expectedCount, unless it is 0, is the number of records that the table is about to have.
+// Each slot is a CPU cache miss, so it is loaded some insertions ahead.
+func (t *replicaTable) insertRecords(r *replica, offsets []uint32, hashes []uint64, expectedCount int) {
+	const prefetchDistance = 12
+	for index := -prefetchDistance; index < len(hashes); index++ {
+		if ahead := index + prefetchDistance; ahead < len(hashes) {
+			t.getShard(hashes[ahead]).Prefetch(hashes[ahead])
+		}
+		if index >= 0 {
+			shard := t.getShard(hashes[index])
+			shard.ExpectedCount = expectedCount / len(t.shards)
+			shard.Insert(hashes[index], recordID{r.index, offsets[index]})
+		}
+	}
+}
+
+// updateIndex moves or removes records of r. The slots of a batch are loaded together.
 func (t *replicaTable) updateIndex(r *replica, offsets []uint32, update func(*recordShard, uint64, recordID)) {
 	var hashes [32]uint64
 	for batch := range slices.Chunk(offsets, len(hashes)) {
@@ -85,18 +104,20 @@ func (t *replicaTable) compact(r *replica, status *viewStatus) {
 	for _, offset := range r.offsets {
 		size += alignRecord(tickSize + len(r.getEntry(offset)))
 	}
-	records, offsets := make([]byte, 0, size), make([]uint32, 0, len(r.offsets)+status.EntryCount)
+	var records recordLog
+	records.reserve(size)
+	offsets := make([]uint32, 0, len(r.offsets)+status.EntryCount)
 	t.updateIndex(r, r.offsets, func(shard *recordShard, hash uint64, old recordID) {
-		offset := alignRecord(len(records))
-		records = append(records[:offset], r.records[old.offset:][:tickSize+len(r.getEntry(old.offset))]...)
-		offsets = append(offsets, uint32(offset))
+		offset := records.appendRecord(r.getEntry(old.offset))
+		copy(records.getRecord(offset), r.getRecord(old.offset)[:tickSize])
+		offsets = append(offsets, offset)
 		for id := range shard.GetCandidates(hash) {
 			if *id == old {
-				id.offset = uint32(offset)
+				id.offset = offset
 				break
 			}
 		}
 	})
-	r.records, r.offsets, r.removedCount = records, offsets, 0
+	r.recordLog, r.offsets, r.removedCount = records, offsets, 0
 	r.additions = []addition{{0, r.additions[len(r.additions)-1].time}} // R15
 }

@@ -17,9 +17,7 @@ import (
 // replica is an owner's partition of one view: the clean paths that epoch places on it. Such a path is absent if it has no
 // record and is not missing.
 type replica struct {
-	// records has no pointers for the garbage collector to scan. A record is a tick, then one encoded object.Entry, padded
-	// to the tick's alignment. Records are only appended.
-	records   []byte
+	recordLog
 	expiresAt clock.Time // 0 once the replica is dropped
 	epoch     *epoch
 	// root is the bucket and a slash.
@@ -38,37 +36,6 @@ type replica struct {
 	additions    []addition
 }
 
-// A record's tick is the time at which a hit last counted as a saved miss, in units of about 67 ms, or 0.
-const (
-	tickSize  = 4
-	tickShift = 26
-)
-
-// decodeRecord decodes the record at offset into decoded, and returns its tick.
-func (r *replica) decodeRecord(offset uint32, decoded *object.Entry) *atomic.Uint32 {
-	object.Entries(r.records[offset+tickSize:]).DecodeFirst(decoded)
-	return (*atomic.Uint32)(unsafe.Pointer(&r.records[offset]))
-}
-
-func alignRecord(offset int) int { return (offset + tickSize - 1) &^ (tickSize - 1) }
-
-// countRecordBytes returns an upper bound on the size of the entries of status as records.
-func (status *viewStatus) countRecordBytes() int {
-	return len(status.Entries) + status.EntryCount*(2*tickSize-1)
-}
-
-// getEntry returns the encoded entry of the record at offset.
-func (r *replica) getEntry(offset uint32) object.Entries {
-	var decoded object.Entry
-	entries := object.Entries(r.records[offset+tickSize:])
-	rest, _ := entries.DecodeFirst(&decoded)
-	return entries[:len(entries)-len(rest)]
-}
-
-func (r *replica) getKey(offset uint32) string {
-	return object.Entries(r.records[offset+tickSize:]).GetFirstKey()
-}
-
 // findRecords returns the indexes in offsets of the records in part.
 func (r *replica) findRecords(part span.Span) (first, end int) {
 	getKey := func(index int) string { return r.getKey(r.offsets[index]) }
@@ -84,7 +51,7 @@ func searchPosition(count int, getKey func(index int) string, root, position obj
 }
 
 func (r *replica) countBytes() int64 {
-	return int64(cap(r.records) + 4*cap(r.offsets) + 16*cap(r.additions))
+	return int64(cap(r.base) + cap(r.tail) + 4*cap(r.offsets) + 16*cap(r.additions))
 }
 
 // pathBuilder joins a bucket's root and keys without allocating.
@@ -133,29 +100,32 @@ func (s *sharer) extendReplica(w *watch, names span.Set, status *viewStatus, pla
 	r.epoch = placement
 	previous.replicaCount--
 	placement.replicaCount++
-	s.addToReplica(r, names.Subtract(r.missing), status, func(object.Path) bool { return true })
+	s.addToReplica(r, names.Subtract(r.missing), status, nil)
 }
 
-// addToReplica accepts the paths in names, with those entries of status that pass isAccepted. r has none of them.
-func (s *sharer) addToReplica(r *replica, names span.Set, status *viewStatus, isAccepted func(object.Path) bool) {
-	entries, entryCount := status.Entries, status.EntryCount
+// addToReplica accepts the paths in names, with those entries of status whose hashes pass isAccepted, which can be nil. r has
+// none of them.
+func (s *sharer) addToReplica(r *replica, names span.Set, status *viewStatus, isAccepted func(hash uint64) bool) {
 	t, previousCount := &s.replicas, len(r.offsets)
 	t.bytes -= r.countBytes()
-	if size := len(r.records) + status.countRecordBytes(); size > cap(r.records) {
-		r.records = append(make([]byte, 0, size+len(r.records)/16), r.records...)
-	}
-	added := make([]uint32, 0, entryCount)
+	r.reserve(status.countRecordBytes())
+	hasAllNames := slices.Equal(names, status.Granted)
+	added, hashes := t.addedOffsets[:0], t.addedHashes[:0]
 	var decoded object.Entry
+	entries := status.Entries
 	for rest, ok := entries.DecodeFirst(&decoded); ok; rest, ok = entries.DecodeFirst(&decoded) {
 		path := t.paths.join(r.root, decoded.Key)
-		if names.Contains(path) && isAccepted(path) {
-			offset := alignRecord(len(r.records))
-			r.records = append(r.records[:offset+tickSize], entries[:len(entries)-len(rest)]...)
-			added = append(added, uint32(offset))
+		if hash := path.Hash(); (hasAllNames || names.Contains(path)) && (isAccepted == nil || isAccepted(hash)) {
+			added, hashes = append(added, r.appendRecord(entries[:len(entries)-len(rest)])), append(hashes, hash)
 		}
 		entries = rest
 	}
-	t.updateIndex(r, added, (*recordShard).Insert)
+	t.addedOffsets, t.addedHashes = added, hashes
+	expectedCount := 0
+	if r.watch.isPrefetched {
+		expectedCount = s.estimateOwnedEntries()
+	}
+	t.insertRecords(r, added, hashes, expectedCount)
 	r.insertOffsets(added)
 	if len(added) > 0 {
 		r.additions = append(r.additions, addition{added[0], s.network.Now()})
@@ -169,7 +139,8 @@ func (s *sharer) addToReplica(r *replica, names span.Set, status *viewStatus, is
 func (r *replica) insertOffsets(added []uint32) {
 	end := len(r.offsets)
 	r.offsets = append(r.offsets, added...)
-	for remaining := len(added); remaining > 0; remaining-- {
+	remaining := len(added)
+	for ; remaining > 0 && end > 0; remaining-- {
 		key := r.getKey(added[remaining-1])
 		// An extension adds a record after every few, so the search starts near the previous one.
 		isLater := func(index int) bool { return r.getKey(r.offsets[index]) > key }
@@ -182,6 +153,7 @@ func (r *replica) insertOffsets(added []uint32) {
 		copy(r.offsets[first+remaining:], r.offsets[first:end])
 		r.offsets[first+remaining-1], end = added[remaining-1], first
 	}
+	copy(r.offsets, added[:remaining])
 }
 
 // removeFromReplica makes names missing. It retires a replica that would be mostly garbage.
@@ -241,7 +213,7 @@ type addition struct {
 
 // getAdditionTime returns when the record that starts with tick was added.
 func (r *replica) getAdditionTime(tick *atomic.Uint32) clock.Time {
-	offset := uint32(uintptr(unsafe.Pointer(tick)) - uintptr(unsafe.Pointer(&r.records[0])))
+	offset := r.getOffset(tick)
 	return r.additions[sort.Search(len(r.additions), func(index int) bool { return r.additions[index].offset > offset })-1].time
 }
 
@@ -295,7 +267,7 @@ func (s *sharer) prefetch(pathHashes []uint64) {
 	}
 	for _, hash := range pathHashes {
 		for id := range s.replicas.getShard(hash).GetCandidates(hash) {
-			cpucache.Prefetch(unsafe.Pointer(&s.replicas.byIndex[id.replica].records[id.offset]), typicalRecordSize)
+			cpucache.Prefetch(unsafe.Pointer(&s.replicas.byIndex[id.replica].getRecord(id.offset)[0]), typicalRecordSize)
 		}
 	}
 }

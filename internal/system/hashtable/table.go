@@ -11,11 +11,13 @@ import (
 
 // Table is a multimap from hashes to values, with linear probing. It keeps only the upper half of a hash, so the caller
 // tells candidates apart. The load stays between 40% and 80%,
-// except in a table of a few slots. Read methods may run concurrently with each other, and with Insert on a copy of the
+// except in a table of a few slots or one with an ExpectedCount. Read methods may run concurrently with each other, and with Insert on a copy of the
 // Table: that fills an empty slot atomically, or leaves the old slots for new ones.
 type Table[Value comparable] struct {
 	slots     []slot[Value]
 	usedCount int
+	// ExpectedCount, if it is not 0, is how many values the table is about to have. It grows toward that in fewer steps.
+	ExpectedCount int
 }
 
 type slot[Value comparable] struct {
@@ -79,10 +81,15 @@ func (t *Table[Value]) findEmptySlot(tag uint32) *slot[Value] {
 	return &t.slots[i]
 }
 
-// resize sets the load to about 57%.
+// selectSize returns the slots for a load of about 57%, or of 73% at ExpectedCount, but of at least a maxGrowthFactor-th of that.
+func (t *Table[Value]) selectSize() int {
+	const maxGrowthFactor = 4
+	return max(t.usedCount*7/4, min(t.ExpectedCount, maxGrowthFactor*t.usedCount)*11/8) + 4
+}
+
 func (t *Table[Value]) resize() {
 	old := t.slots
-	t.slots = make([]slot[Value], t.usedCount*7/4+4)
+	t.slots = make([]slot[Value], t.selectSize())
 	// A read of an untouched page maps the zero page, and the write after it then flushes the TLB of every thread.
 	clear(t.slots)
 	for _, s := range old {
@@ -107,7 +114,7 @@ func (t *Table[Value]) Remove(hash uint64, value Value) {
 	}
 	t.slots[hole] = slot[Value]{}
 	t.usedCount--
-	if t.usedCount*5/2+8 < len(t.slots) {
+	if t.usedCount*5/2+8 < len(t.slots) && t.selectSize()*10/7 <= len(t.slots) {
 		t.resize()
 	}
 }

@@ -39,3 +39,20 @@ func TestTableMatchesModel(t *testing.T) {
 		}
 	}
 }
+
+func TestTableGrowsTowardTheExpectedCount(t *testing.T) {
+	const count = 5000
+	table, resizeCount := Table[int]{ExpectedCount: count}, 0
+	for value := range count {
+		size, hash := len(table.slots), uint64(value)*0x9e3779b97f4a7c15
+		table.Insert(hash, value)
+		table.Remove(hash, value)
+		table.Insert(hash, value)
+		if len(table.slots) != size {
+			resizeCount++
+		}
+	}
+	if resizeCount > 7 || len(table.slots) > count*7/4 {
+		t.Errorf("%d values took %d resizes and %d slots, expected at most 7 and %d", count, resizeCount, len(table.slots), count*7/4)
+	}
+}
