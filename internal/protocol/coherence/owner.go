@@ -12,9 +12,10 @@ import (
 // owner serves the paths that hash to this worker: from its entries, from the sharer's replicas, or after a flight.
 type owner struct {
 	*environment
-	sharer *sharer
-	rounds *roundRunner
-	memory *memoryManager
+	sharer   *sharer
+	rounds   *roundRunner
+	memory   *memoryManager
+	recovery *recoveryDriver
 
 	// entries are sources only for paths that this worker has owned since their store requests started (R1), and whose
 	// directories it shares (R2).
@@ -29,7 +30,7 @@ type owner struct {
 }
 
 func (o *owner) initialize(e *Engine) {
-	*o = owner{environment: e.environment, sharer: &e.sharer, rounds: &e.rounds, memory: &e.memory}
+	*o = owner{environment: e.environment, sharer: &e.sharer, rounds: &e.rounds, memory: &e.memory, recovery: &e.recovery}
 	o.entries = entryTable{byPath: map[object.Path]*entry{}, expiry: newExpiryQueue(o.network, o.getRetention(), o.expireEntry)}
 	o.entries.extended = newExpiryQueue(o.network, policy.ExtendedCheckPeriods*o.timing.Staleness, o.expireExtendedEntry)
 	o.entries.onRemove = o.releaseDirectory

@@ -27,20 +27,25 @@ type flight struct {
 	// isStrict means that a waiter is strict, so no view server or replica ends the flight in place of the store (R18).
 	isStrict bool
 	isEnded  bool
+	// resume is not nil while the flight is postponed. wasPostponed means that the planner has its miss already.
+	resume       func()
+	wasPostponed bool
 }
 
 func (o *owner) startFlight(f *flight) {
 	f.hash, f.createdAt, f.registration = f.path.Hash(), o.network.Now(), o.sharer.retainRegistration(getDirectory(f.path))
 	o.flights.Set(f.path, f)
 	// The view of an ancestor can answer without a registration of the path's own directory.
-	o.searchViews(f, true, func() {
-		o.sharer.activateRegistration(f.registration, func(err error) { // R2
-			if err != nil {
-				o.failFlight(f, err)
-				return
-			}
-			o.searchViews(f, true, func() { o.readStore(f) })
-		})
+	o.searchViews(f, true, func() { o.postponeFlight(f, func() { o.registerFlight(f) }) })
+}
+
+func (o *owner) registerFlight(f *flight) {
+	o.sharer.activateRegistration(f.registration, func(err error) { // R2
+		if err != nil {
+			o.failFlight(f, err)
+			return
+		}
+		o.searchViews(f, true, func() { o.readStore(f) })
 	})
 }
 
@@ -87,14 +92,19 @@ func (o *owner) readStore(f *flight) {
 		o.abortFlight(f)
 		return
 	}
-	isCovered := false
-	for w := range o.sharer.findOpenWatchesAt(f.path) {
-		isCovered = isCovered || (o.isLive(w) && w.extent.Contains(f.path))
-	}
-	if !isCovered {
+	if !f.wasPostponed && !o.isCovered(f.path) {
 		o.recordMiss(f)
 	}
 	o.submitObservation(f)
+}
+
+func (o *owner) isCovered(path object.Path) bool {
+	for w := range o.sharer.findOpenWatchesAt(path) {
+		if o.isLive(w) && w.extent.Contains(path) {
+			return true
+		}
+	}
+	return false
 }
 
 func (o *owner) submitObservation(f *flight) {
@@ -226,7 +236,14 @@ func (o *owner) abortLostFlights() {
 
 // fetchForWaitingFlights fetches the partition of a new view if misses in its extent wait for the store.
 func (o *owner) fetchForWaitingFlights(w *watch) {
-	if waiting := collectValues(&o.flights, w.extent); len(waiting) > 0 && w.fetch == nil && w.replica == nil {
+	waiting := collectValues(&o.flights, w.extent)
+	for _, f := range waiting {
+		if f.resume != nil {
+			o.network.AfterFunc(0, f.resume)
+		}
+	}
+	waiting = slices.DeleteFunc(waiting, func(f *flight) bool { return f.resume != nil })
+	if len(waiting) > 0 && w.fetch == nil && w.replica == nil {
 		o.sharer.fetchPath(w, waiting[0], func(*version) {})
 	}
 }

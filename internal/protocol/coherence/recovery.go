@@ -1,6 +1,8 @@
 package coherence
 
 import (
+	"time"
+
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/recovery"
@@ -90,10 +92,16 @@ func (d *recoveryDriver) finishBatch(batch recovery.Batch, sentAt clock.Time) {
 		return
 	}
 	load := recovery.Load{RoundTrip: d.network.Now().Sub(sentAt), IdleCPUShare: d.host.GetIdleCPUShare(), OwnedEntryCount: d.sharer.estimateOwnedEntries()}
-	d.network.AfterFunc(d.plan.GetPause(batch, load), func() {
-		d.plan.ReleaseWindow(batch)
-		d.pollQueuedServers()
-	})
+	d.network.AfterFunc(d.plan.GetPause(batch, load), func() { d.releaseBatch(batch, sentAt) })
+}
+
+func (d *recoveryDriver) releaseBatch(batch recovery.Batch, sentAt clock.Time) {
+	if delay := d.plan.GetOpeningDelay(d.network.Now().Sub(sentAt), d.host.GetIdleCPUShare); delay > 0 {
+		d.network.AfterFunc(delay, func() { d.releaseBatch(batch, sentAt) })
+		return
+	}
+	d.plan.ReleaseWindow(batch)
+	d.pollQueuedServers()
 }
 
 // reserveMissFetch reports whether a miss also fetches its partition. release follows the reply.
@@ -104,8 +112,7 @@ func (d *recoveryDriver) reserveMissFetch(missing recovery.MissingReplica) (rele
 
 // startOpening returns the plan with which to list a new range-sync view. finish follows its first update.
 func (d *recoveryDriver) startOpening(plan Plan) (_ Plan, finish func()) {
-	estimate := d.host.GetEstimate(plan.Prefix)
-	factor := d.plan.SelectJoinFactor(float64(estimate.QueueDelay)/float64(max(estimate.PageLatency, 1)), d.host.GetIdleCPUShare())
+	factor := d.plan.SelectJoinFactor(d.countBacklogPages(plan.Prefix), d.host.GetIdleCPUShare())
 	var keys []string
 	for index := factor - 1; index < len(plan.SplitKeys); index += factor {
 		keys = append(keys, plan.SplitKeys[index])
@@ -113,6 +120,20 @@ func (d *recoveryDriver) startOpening(plan Plan) (_ Plan, finish func()) {
 	plan.LastLimit += len(plan.SplitKeys) % factor * plan.InnerLimit
 	plan.SplitKeys, plan.InnerLimit = keys, factor*plan.InnerLimit
 	return plan, d.plan.StartOpening(len(keys) + 1)
+}
+
+// getMissDelay returns how long a miss of path waits for a view. loadedAt is as in registration.
+func (d *recoveryDriver) getMissDelay(path object.Path, loadedAt clock.Time) time.Duration {
+	if !d.plan.IsLoading(loadedAt, d.network.Now()) {
+		return 0
+	}
+	return d.plan.GetMissDelay(d.countBacklogPages(path), d.host.GetIdleCPUShare())
+}
+
+// countBacklogPages returns the wait of the store requests for path, in latencies of a page.
+func (d *recoveryDriver) countBacklogPages(path object.Path) float64 {
+	estimate := d.host.GetEstimate(path)
+	return float64(estimate.QueueDelay) / float64(max(estimate.PageLatency, 1))
 }
 
 // isAwaitingReplica is false while a miss should fetch the partition. It changes no state.

@@ -81,6 +81,9 @@ func (vs *viewServer) openView(request *OpenRequest, priority scheduler.Priority
 	}
 	v.node, v.dirty = vs.viewTree.Insert(v.bounds, v), span.Set{v.bounds}
 	v.registration.addView(v)
+	if v.IsPrefetched {
+		v.registration.loadedAt = vs.network.Now()
+	}
 	vs.views.Set(v.Sequence, v)
 	vs.viewsByStart[viewStart{v.Query, v.Start, v.Kind}] = v
 	vs.idleViews.push(v)
@@ -149,7 +152,8 @@ func (vs *viewServer) listView(v *view, apply func(next *snapshot, changed span.
 			return
 		}
 		pages, section, previous, owners, placement := u.takePages(), u.plan.Section, v.snapshot, v.owners, vs.network.Settled
-		expectsLookups := v.getPolicy().ExpectsLookups
+		// The first grant indexes a prefetched view, whose partitions can wait for the LISTs of others.
+		needsOwners := v.getPolicy().ExpectsLookups && !v.IsPrefetched
 		var next *snapshot
 		var changed span.Set
 		finish := func() {
@@ -168,7 +172,7 @@ func (vs *viewServer) listView(v *view, apply func(next *snapshot, changed span.
 			next, err = newSnapshot(section, pages, previous, vs.config.Markers)
 			if err == nil && previous != nil {
 				changed, owners = compareSnapshots(previous, next, owners)
-			} else if err == nil && expectsLookups {
+			} else if err == nil && needsOwners {
 				owners = owners.moveTo(placement, next)
 			}
 		}, finish)

@@ -48,7 +48,9 @@ type registration struct {
 	// referenceCount counts the operations, views and registrations of subdirectories that need it.
 	referenceCount int
 	usedAt         clock.Time
-	views          []*view
+	// loadedAt is the latest time at which range sync was seen to open a dense view here, or 0.
+	loadedAt clock.Time
+	views    []*view
 	// home is the directory's home in the sharer's homeIndex.
 	home ring.Incarnation
 }
@@ -58,6 +60,14 @@ func (r *registration) isActive() bool { return r == nil || (r.isAnswered && r.p
 
 // addView records a view of this worker in the directory of r, for reports (R10). It takes over the caller's reference.
 func (r *registration) addView(v *view) { r.views = append(r.views, v) }
+
+// getLoadTime returns the latest loadedAt of the directory and its ancestors.
+func (r *registration) getLoadTime() (latest clock.Time) {
+	for ; r != nil; r = r.parent {
+		latest = max(latest, r.loadedAt)
+	}
+	return latest
+}
 
 // removeView releases the reference of a view that is withdrawn.
 func (r *registration) removeView(v *view) {

@@ -199,6 +199,7 @@ func (s *sharer) recordOpening(opening *ViewInfo) {
 	w.pollAt = w.expiresAt
 	if opening.IsPrefetched {
 		w.isPrefetched, w.partitionAt = true, s.network.Now().Add(s.getPollInterval()/2)
+		w.registration.loadedAt = s.network.Now()
 	}
 	s.owner.fetchForWaitingFlights(w)
 	s.recovery.resumeReopeningWaiters(w)

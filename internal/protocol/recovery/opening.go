@@ -1,6 +1,9 @@
 package recovery
 
 import (
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/protocol/policy"
 )
 
@@ -13,14 +16,41 @@ const maxJoinFactor, parallelSubrangeCount = 4, 16
 // buys nothing while the worker's LISTs already wait for a processor, or for longer than the joined subrange takes.
 // backlogPageCount is their wait for the store, in latencies of a page.
 func (p *Planner[Server]) SelectJoinFactor(backlogPageCount, idleCPUShare float64) int {
-	if backlogPageCount < maxJoinFactor*policy.SubrangePages && idleCPUShare > policy.UnpacedIdleCPUShare/2 {
+	if !isSaturated(backlogPageCount, idleCPUShare) {
 		return 1
 	}
 	return min(1+p.openingSubrangeCount/parallelSubrangeCount, maxJoinFactor)
+}
+
+func isSaturated(backlogPageCount, idleCPUShare float64) bool {
+	return backlogPageCount >= maxJoinFactor*policy.SubrangePages || idleCPUShare <= policy.UnpacedIdleCPUShare/2
+}
+
+// IsLoading reports whether this worker is opening views, and a dense one was seen under a path's prefix at loadedAt, recently.
+func (p *Planner[Server]) IsLoading(loadedAt, now clock.Time) bool {
+	return p.openingSubrangeCount > 0 && loadedAt != 0 && now.Sub(loadedAt) < p.timing.Lead/2
+}
+
+// GetMissDelay returns how long a miss for which IsLoading holds waits for a view. It falls with the LISTs in progress, so that
+// the last misses, which compete with nothing, are not delayed.
+func (p *Planner[Server]) GetMissDelay(backlogPageCount, idleCPUShare float64) time.Duration {
+	if !isSaturated(backlogPageCount, idleCPUShare) {
+		return 0
+	}
+	return p.timing.Margin * time.Duration(min(p.openingSubrangeCount, 2*parallelSubrangeCount)) / (2 * parallelSubrangeCount)
 }
 
 // StartOpening records a new view with subrangeCount subranges. finish follows its first round or its failure.
 func (p *Planner[Server]) StartOpening(subrangeCount int) (finish func()) {
 	p.openingSubrangeCount += subrangeCount
 	return func() { p.openingSubrangeCount -= subrangeCount }
+}
+
+// GetOpeningDelay returns how much longer a batch of batchAge holds its part of the window, or 0. While new views wait for
+// processors, a page that is listed saves a thousand store requests, and one that is installed only a thousand redirects.
+func (p *Planner[Server]) GetOpeningDelay(batchAge time.Duration, getIdleCPUShare func() float64) time.Duration {
+	if p.openingSubrangeCount == 0 || batchAge >= p.timing.Lead || getIdleCPUShare() > policy.UnpacedIdleCPUShare/2 {
+		return 0
+	}
+	return p.timing.Margin / 4
 }
