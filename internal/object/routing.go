@@ -6,7 +6,7 @@ type ListRouting uint8
 const (
 	// ViaOwner has the owner of the request's hash build the page, from the views of any worker.
 	ViaOwner ListRouting = iota
-	// ViaOwnerAsSample is ViaOwner for one in ListSamplingPeriod requests, from which the owner learns the demand for all.
+	// ViaOwnerAsSample is ViaOwnerOrRedirect for one in ListSamplingPeriod requests, from which the owner learns the demand for all.
 	ViaOwnerAsSample
 	// ViaOwnerOrRedirect also lets the owner return a Redirect, if another worker's view has all of the page.
 	ViaOwnerOrRedirect

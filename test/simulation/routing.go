@@ -37,8 +37,8 @@ func (r *router) routeAroundOwner(o operation, deadline time.Duration, done func
 	}
 	routing := pick(s.random, object.ViaOwnerAsSample, object.ViaOwnerOrRedirect, object.ViaViewServer, object.ViaViewServer)
 	first := r.findOwner(o.hash)
-	if first == nil || routing == object.ViaOwnerAsSample {
-		r.route(o.withRouting(object.ViaOwnerAsSample), deadline, done)
+	if first == nil {
+		r.route(o, deadline, done)
 		return
 	}
 	if routing == object.ViaViewServer {

@@ -135,9 +135,21 @@ func TestScriptViewServerAnswersNoFirstListingOfANewDirectory(t *testing.T) {
 }
 
 func TestScriptSamplesMoveAHotListingToItsOwner(t *testing.T) {
-	s, _, _, partition := newTableScript(t, time.Hour)
-	for range 8 {
-		s.finish(s.start(s.newFirstPage(newQuery(partition, "/")).withRouting(object.ViaOwnerAsSample)))
+	s, _, pageOwner, partition := newTableScript(t, time.Hour)
+	query := newQuery(partition, "/")
+	s.list(query)
+	s.wait(5 * time.Second) // The owner now watches the view, and polls for its extent.
+	sendSample := func() {
+		c := new(call)
+		s.followRedirects(pageOwner, s.newFirstPage(query), object.ViaOwnerAsSample, 1, func(err error) { c.isDone, c.err = true, err })
+		s.finish(c)
+	}
+	forwardCount := s.branchCounts["page_forwarded"]
+	if sendSample(); s.branchCounts["page_forwarded"] != forwardCount {
+		t.Error("the first sample was forwarded, expected a redirect")
+	}
+	for range 7 {
+		sendSample()
 	}
 	s.expectBranch("hot_listing_moved")
 }

@@ -44,12 +44,18 @@ func (pr *pageReader) findPageHit(request *object.ListRequest, now clock.Time) (
 		return pr.readOwnPage(&b, w, isRepeated, request.IsInternal, now)
 	}
 	// Only this worker knows that a page is repeated, so the view server could refuse it as a first listing.
-	mayRedirect := !needsOwner || (request.Routing == object.ViaOwnerOrRedirect && !isRepeated)
+	isSample := request.Routing == object.ViaOwnerAsSample && pr.isFarFromHot(b.query, now)
+	mayRedirect := !needsOwner || ((request.Routing == object.ViaOwnerOrRedirect || isSample) && !isRepeated)
 	hasRest := w.HasExtent && w.Delimiter == "" && w.extent.Covers(span.New(b.position, span.OfPrefix(b.query.Prefix).End))
 	if !mayRedirect || !hasRest {
 		return hit, false
 	}
-	return PageHit{Redirect: &object.Redirect{Server: uint64(w.Server.Incarnation), Start: w.bounds.Start, End: w.bounds.End}}, true
+	hit.Redirect = &object.Redirect{Server: uint64(w.Server.Incarnation), Start: w.bounds.Start, End: w.bounds.End}
+	if isSample && b.position == b.query.Prefix {
+		query := object.Query{Prefix: b.query.Prefix.Clone(), Delimiter: strings.Clone(b.query.Delimiter)}
+		hit.RecordUse = func() { pr.recordRedirectedSample(query, w) }
+	}
+	return hit, true
 }
 
 // readOwnPage returns the page of b if this worker's view, which w watches, has all of it.
@@ -87,15 +93,42 @@ func (pr *pageReader) readOwnPage(b *pageBuilder, w *watch, isRepeated, isIntern
 
 // recordForward counts a listing that another worker's view answers, and returns true for one of them if there are many.
 func (pr *pageReader) recordForward(r *pageRead, now clock.Time) (isHot bool) {
-	count, ok := pr.forwardCounts.get(r.query, now)
-	if !ok {
-		count = new(int)
-		pr.forwardCounts.set(r.query, count, now)
-	}
-	weight, hotCount := 1, min(policy.HotForwardCount, 4*pr.config.PageSize)
+	weight, hotCount := 1, pr.getHotForwardCount()
 	if r.isSample {
 		weight = object.ListSamplingPeriod
 	}
+	count := pr.addForwards(r.query, weight, now)
+	return count >= hotCount && count-weight < hotCount
+}
+
+func (pr *pageReader) getHotForwardCount() int {
+	return min(policy.HotForwardCount, 4*pr.config.PageSize)
+}
+
+// addForwards returns the new count of query.
+func (pr *pageReader) addForwards(query object.Query, weight int, now clock.Time) int {
+	count, ok := pr.forwardCounts.get(query, now)
+	if !ok {
+		count = new(int)
+		pr.forwardCounts.set(query, count, now)
+	}
 	*count += weight
-	return *count >= hotCount && *count-weight < hotCount
+	return *count
+}
+
+// isFarFromHot reports whether a sample of query needs only to be counted. A redirect costs a fraction of a forward.
+func (pr *pageReader) isFarFromHot(query object.Query, now clock.Time) bool {
+	total := object.ListSamplingPeriod
+	if count, ok := pr.forwardCounts.get(query, now); ok {
+		total += *count
+	}
+	return total <= pr.getHotForwardCount()/2
+}
+
+// recordRedirectedSample never makes query hot, because only a forwarded request can move it.
+func (pr *pageReader) recordRedirectedSample(query object.Query, w *watch) {
+	now := pr.network.Now()
+	if w.recordListing(now); pr.isFarFromHot(query, now) {
+		pr.addForwards(query, object.ListSamplingPeriod, now)
+	}
 }
