@@ -28,6 +28,8 @@ type pageReader struct {
 	listedPages expiringMap[pageKey, struct{}]
 	// forwardCounts has the first pages that were forwarded to other workers in the last second.
 	forwardCounts expiringMap[object.Query, *int]
+	// comparedPages has the pages whose LIST for a comparison is in progress.
+	comparedPages map[pageKey]bool
 	// pageReads has the clients' page requests in progress, by their numbers, which are at most lastPageNumber.
 	pageReads      btree.Map[uint64, *pageRead]
 	lastPageNumber uint64
@@ -35,6 +37,7 @@ type pageReader struct {
 
 func (pr *pageReader) initialize(e *Engine) {
 	*pr = pageReader{environment: e.environment, sharer: &e.sharer, viewServer: &e.viewServer, recovery: &e.recovery}
+	pr.comparedPages = map[pageKey]bool{}
 	pr.listedPages.initialize(pr.network, pr.getTombstoneLifetime())
 	pr.forwardCounts.initialize(pr.network, time.Second)
 }
@@ -57,6 +60,9 @@ type pageRead struct {
 	// isRepeated means that any cached view may answer, and needsStore that none may (R13).
 	isRepeated, needsStore bool
 	listCount              int
+	// listed, unless it is nil, is a LIST of the whole directory, with which the page is compared once it is complete.
+	listed      *object.ListPage
+	hasCompared bool
 	// avoidsResolution means that the store has refused the read of a dirty name, so LISTs return the rest of the page.
 	avoidsResolution bool
 	// isPrepared means that the planner has been asked, and isWalk is its answer.
@@ -133,6 +139,9 @@ func (pr *pageReader) continuePage(r *pageRead) {
 	pr.waitForLeases(r.deadline, func(now clock.Time, err error) { // R1
 		if r.isComplete() && r.needsPass && pr.hasNewMarker(r) { // R14
 			pr.startPass(r, now)
+		}
+		if err == nil && r.isComplete() && r.listed != nil {
+			pr.finishComparison(r, now)
 		}
 		if err != nil || r.done == nil || r.isComplete() {
 			pr.finishPage(r, err)
@@ -214,7 +223,7 @@ func (pr *pageReader) recordListedPage(r *pageRead, key pageKey, now clock.Time)
 }
 
 func (pr *pageReader) readSliceAtServer(r *pageRead, w *watch, now clock.Time) {
-	request := new(r.newSliceRequest(w.Sequence, r.isRepeated || r.start.continuesIn(w)))
+	request := new(r.newSliceRequest(w.Sequence, r.isRepeated || r.listed != nil || r.start.continuesIn(w)))
 	request.MayWait = r.position == r.start.position
 	handleSlice := func(found *slice, err error) {
 		switch {
@@ -229,6 +238,9 @@ func (pr *pageReader) readSliceAtServer(r *pageRead, w *watch, now clock.Time) {
 			pr.sharer.closeWatch(w)
 		case found.Outcome == sliceNeedsStore:
 			pr.network.CountEvent("first_listing")
+			if found.IsWorthComparing && pr.startComparison(r) {
+				return
+			}
 			r.needsStore = true
 		}
 		r.refused = append(r.refused, w)

@@ -46,6 +46,8 @@ type slice struct {
 	GapEnd object.Path
 	// ViewStart and ViewEnd are the keys that bound the view.
 	ViewStart, ViewEnd string
+	// IsWorthComparing accompanies sliceNeedsStore. It means that a view for the listing would be costly.
+	IsWorthComparing bool
 }
 
 type sliceOutcome uint8
@@ -130,7 +132,7 @@ func (vs *viewServer) readCachedSlice(v *view, request *sliceRequest, now clock.
 		v.Query != request.Query && (!v.HasExtent || !v.extent.Contains(request.Position)):
 		return slice{Outcome: sliceUnsuitable}
 	case v.snapshot != nil && !request.IsRepeated && !v.mayAnswerFirstListing(request):
-		return slice{Outcome: sliceNeedsStore}
+		return slice{Outcome: sliceNeedsStore, IsWorthComparing: vs.isWorthComparing(v, request, now)}
 	case !vs.canServe(v, now):
 		return slice{Outcome: sliceStale}
 	}

@@ -103,6 +103,8 @@ const (
 	LostReplicaPercent = 8
 	// MinRelayedServerCount is the watched view servers from which relayed renewals take fewer messages than polls.
 	MinRelayedServerCount = 8
+	// MinComparedReplicaCount is the replicas of a view from which taking a directory from it costs far more than a second LIST.
+	MinComparedReplicaCount = 16
 	// MaxWatermarkCount bounds the revocation watermarks. Older ones merge into one watermark for all paths.
 	MaxWatermarkCount = 1 << 15
 	// BatchSize bounds the records that one event expires, and the views in one poll.

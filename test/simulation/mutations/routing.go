@@ -1,6 +1,6 @@
 package main
 
-// routingMutations remove one clause each of rule R20 of package coherence.
+// routingMutations remove one clause each of rule R20, or of the comparison in R13, of package coherence.
 var routingMutations = []mutation{
 	removeRule("R20 A view server answers no strict lookup", "protocol/coherence/server_lookup.go",
 		"if isStrict || ", "if "),
@@ -16,4 +16,6 @@ var routingMutations = []mutation{
 		"pr.readOwnPage(&b, w, isRepeated,", "pr.readOwnPage(&b, w, isRepeated || !needsOwner,"),
 	removeRule("R20 A view server answers no page with a dirty name", "protocol/coherence/page_hit.go",
 		" || len(found.DirtyKeys)+len(found.DirtyPrefixes) > 0", ""),
+	removeRule("R13 A cached page answers a first listing only if it equals the LIST", "protocol/coherence/page_comparison.go",
+		"r.isLast() && bytes.Equal(r.entries, r.listed.Entries)", "bytes.Equal(nil, nil)"),
 }

@@ -1,0 +1,62 @@
+package coherence
+
+import (
+	"bytes"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/policy"
+	"github.com/loxbridge/ringcache/internal/protocol/span"
+	"github.com/loxbridge/ringcache/internal/store/scheduler"
+)
+
+// A first listing asks the store (R13). A view for that response takes the directory from the wider view, which costs each of
+// that view's replicas a revocation, a recall and later a fetch. So if there are many, the listing sends a LIST without a view,
+// and then reads the page from the cache. If the two are equal, as they are unless a direct write is still unknown, it has its
+// answer. The LIST itself is never served or cached. journal/compared-first-listings.md has the measurements.
+
+// isWorthComparing reports whether v has all of the directory of a first page, in one page and with many replicas.
+func (vs *viewServer) isWorthComparing(v *view, request *sliceRequest, now clock.Time) bool {
+	recipientCount, rest := 0, span.OfPrefix(request.Query.Prefix)
+	for _, group := range v.recipients {
+		recipientCount += group.count
+	}
+	if recipientCount < min(policy.MinComparedReplicaCount, vs.config.PageSize) || request.Position != rest.Start ||
+		!v.extent.Covers(rest) || !vs.canServe(v, now) {
+		return false
+	}
+	first, end := v.snapshot.findEntries(rest)
+	return first < end && end-first <= min(request.MaxKeys, vs.config.PageSize)
+}
+
+// startComparison returns false if r has tried that already, or another request is doing so. Concurrent requests share the
+// LIST of a view instead.
+func (pr *pageReader) startComparison(r *pageRead) bool {
+	key := r.start.getKey()
+	if !r.isClient || r.hasCompared || r.position != r.start.position || pr.comparedPages[key] {
+		return false
+	}
+	r.hasCompared, pr.comparedPages[key] = true, true
+	request := object.ListRequest{Prefix: r.query.Prefix, Delimiter: r.query.Delimiter, MaxKeys: min(r.maxKeys, pr.config.PageSize)}
+	pr.host.SubmitList(request, r.priority, func(result scheduler.ListResult, err error) {
+		delete(pr.comparedPages, key)
+		if err == nil && result.Page.NextToken == "" {
+			r.listed = &result.Page
+		} else {
+			r.needsStore = true
+		}
+		pr.continuePage(r)
+	})
+	return true
+}
+
+// finishComparison starts the complete page of r again, from the store, unless it is what the LIST has returned (R13).
+func (pr *pageReader) finishComparison(r *pageRead, now clock.Time) {
+	isEqual := r.isLast() && bytes.Equal(r.entries, r.listed.Entries)
+	r.listed = nil
+	if isEqual {
+		pr.recordListedPage(r, r.start.getKey(), now)
+		return
+	}
+	r.pageBuilder, r.pagePasses, r.refused, r.needsStore = r.start, pagePasses{}, nil, true
+}
