@@ -92,13 +92,15 @@ type frameReader struct {
 	buffer          []byte
 	start, end      int
 	processBuffered func() bool
+	// followsLargeData keeps reads into the buffer short, because the next frame's data is probably worth a read of its own too.
+	followsLargeData bool
 }
 
 func (r *frameReader) getBuffered() []byte { return r.buffer[r.start:r.end] }
 
 // reserve moves the buffered bytes to the front of a buffer of at least size bytes, and returns the free space.
 func (r *frameReader) reserve(size int) []byte {
-	buffered := r.getBuffered()
+	buffered, readEnd := r.getBuffered(), max(size, r.end-r.start+initialReadBufferSize)
 	if r.end == len(r.buffer) {
 		size = max(size, initialReadBufferSize, min(2*len(r.buffer), r.maxBufferSize))
 	}
@@ -106,6 +108,9 @@ func (r *frameReader) reserve(size int) []byte {
 		r.buffer = make([]byte, size)
 	}
 	r.start, r.end = 0, copy(r.buffer, buffered)
+	if r.followsLargeData {
+		return r.buffer[r.end:min(readEnd, len(r.buffer))]
+	}
 	return r.buffer[r.end:]
 }
 
@@ -172,7 +177,7 @@ func (r *frameReader) Read(destination []byte) (int, error) {
 
 // readFull fills destination. A small one goes through the buffer, so that the same read fetches the next frames.
 func (r *frameReader) readFull(destination []byte) error {
-	if len(destination) > r.maxBufferSize/8 {
+	if r.followsLargeData = len(destination) > r.maxBufferSize/8; r.followsLargeData {
 		_, err := io.ReadFull(r, destination)
 		return err
 	}
