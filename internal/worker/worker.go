@@ -23,6 +23,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/s3/s3server"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
+	"github.com/loxbridge/ringcache/internal/system/alarm"
 	"github.com/loxbridge/ringcache/internal/system/overload"
 	"github.com/loxbridge/ringcache/internal/timeouts"
 	"github.com/loxbridge/ringcache/internal/usage"
@@ -238,7 +239,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 			return w.reads.Observe(ctx, handle, path, hint)
 		},
 		List: visible.ObserveList, GetEstimate: w.store.GetEstimate, Admission: w.admission,
-		Send: messenger.Send,
+		Send: messenger.Send, Alarms: alarm.NewQueue(),
 		OnRing: func(current *ring.Ring) {
 			w.disconnectDepartedPeers(messenger, w.router.Ring(), current)
 			w.router.SetRing(current)

@@ -24,6 +24,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
+	"github.com/loxbridge/ringcache/internal/system/alarm"
 	"github.com/loxbridge/ringcache/internal/system/cpulimit"
 	"github.com/loxbridge/ringcache/internal/worker/admission"
 )
@@ -47,6 +48,9 @@ type Config struct {
 	Send func(address string, class uint8, payload []byte, isAlone bool) (isQueued bool)
 	// OnRing receives each adopted epoch. It must not block or call the Runtime.
 	OnRing func(*ring.Ring)
+	// Alarms runs the timers, except those of membership, which must be punctual on busy processors. It can be nil. The Runtime
+	// closes it.
+	Alarms *alarm.Queue
 	Logger *slog.Logger
 }
 
@@ -101,7 +105,7 @@ func New(config Config) *Runtime {
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.changeLogLimit = rate.NewLimiter(10, 100)
 	r.queue.ready = make(chan struct{}, 1)
-	r.timers = timerSet{level: urgent, submit: r.runOrQueue, callbacks: map[clock.Time][]func(){}}
+	r.timers = timerSet{level: urgent, submit: r.runOrQueue, alarms: config.Alarms, callbacks: map[clock.Time][]func(){}}
 	r.membershipTimers = timerSet{level: heartbeat, submit: r.runOrQueue, callbacks: map[clock.Time][]func(){}}
 	r.createNode()
 	r.idleMeter = cpulimit.NewIdleMeter()
@@ -159,6 +163,7 @@ func (r *Runtime) Drain(ctx context.Context) error {
 func (r *Runtime) Close() {
 	r.cancel()
 	r.group.Wait()
+	r.config.Alarms.Close()
 }
 
 // maxBatchTime is how long hits wait for the lock, unless one event takes longer.
