@@ -29,7 +29,7 @@ type Poller struct {
 	goroutines     sync.WaitGroup
 
 	mutex   sync.Mutex
-	waiters map[int]*waiter // by descriptor
+	waiters []*waiter // by descriptor
 
 	// The goroutine that polls owns these fields. pending is the rest of the latest events.
 	pending    []event
@@ -66,7 +66,7 @@ func NewPoller() *Poller {
 	if events == nil {
 		return nil
 	}
-	p := &Poller{events: events, startedAt: time.Now(), waiters: map[int]*waiter{}}
+	p := &Poller{events: events, startedAt: time.Now()}
 	p.goroutines.Go(p.run)
 	return p
 }
@@ -77,6 +77,13 @@ func (p *Poller) Close() {
 		p.events.close()
 		p.goroutines.Wait()
 	}
+}
+
+func (p *Poller) setWaiter(descriptor int, w *waiter) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.waiters = append(p.waiters, make([]*waiter, max(descriptor+1-len(p.waiters), 0))...)
+	p.waiters[descriptor] = w
 }
 
 func (p *Poller) run() {
@@ -164,18 +171,14 @@ func (w *waiter) wait(descriptor int, consumer Consumer) (hasDeclined bool) {
 	w.mutex.Lock()
 	w.consumer, w.hasDeclined = consumer, false
 	w.mutex.Unlock()
-	p.mutex.Lock()
-	p.waiters[descriptor] = w
-	p.mutex.Unlock()
+	p.setWaiter(descriptor, w)
 	if p.events.add(descriptor) == nil {
 		<-w.released
 		p.events.remove(descriptor)
 	} else { // such as the limit on a user's watches
 		w.isSlow.Store(true)
 	}
-	p.mutex.Lock()
-	delete(p.waiters, descriptor)
-	p.mutex.Unlock()
+	p.setWaiter(descriptor, nil)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.consumer = nil
