@@ -92,6 +92,7 @@ func (t *tier) walk(ctx context.Context, match func(Key) bool, visit func(listed
 // Walk calls visit once for each cached block that match accepts. It takes time in proportion to the whole cache, and
 // can miss a block that is written or moved meanwhile. Of several disks, it skips those that hang.
 func (c *Cache) Walk(ctx context.Context, match func(Key) bool, visit func(Residence)) error {
+	_ = c.writeQueue.flush(ctx, diskQueueTimeout) // The blocks that still wait are found if the memory tier has them.
 	var walked []*disk
 	isReported := func(key Key) bool {
 		return slices.ContainsFunc(walked, func(d *disk) bool {
