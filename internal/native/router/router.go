@@ -85,7 +85,7 @@ type routing struct {
 	hotListings       hotSet
 	hotBlocks         hotSet
 	sharedObjects     sharedObjectSet
-	sizeHints         sizeHints
+	streaks           streakTable
 	predictor         predictor
 	lookupCombiner    combiner[combinedLookup, native.LookupResult]
 	listingCombiner   combiner[combinedListing, object.ListPage]

@@ -20,14 +20,22 @@ import (
 const (
 	// After smallReadStreak reads of small objects in a directory, the next read there asks only the path's owner.
 	smallReadStreak = 4
+	// After coldReadStreak reads in a directory for which the zone had no copy, only one in coldReadStreak asks for one first.
+	coldReadStreak = 8
 	// maxZoneAttempts is how many workers of the zone can fail to answer before a read leaves the zone.
 	maxZoneAttempts = 2
 )
 
-// sizeHints counts the consecutive reads of small objects by the hash of their directory. Concurrent updates can be lost.
-type sizeHints [1024]atomic.Int32
+// readStreaks counts consecutive reads in a directory. Concurrent updates can be lost.
+type readStreaks struct {
+	small atomic.Int32
+	cold  atomic.Uint32
+}
 
-func (h *sizeHints) findStreak(path object.Path) *atomic.Int32 {
+// streakTable is indexed by the hash of a directory.
+type streakTable [1024]readStreaks
+
+func (h *streakTable) findStreaks(path object.Path) *readStreaks {
 	return &h[path[:strings.LastIndexByte(string(path), '/')+1].Hash()%uint64(len(h))]
 }
 
@@ -37,6 +45,20 @@ func recordSize(streak *atomic.Int32, size int64) {
 		streak.Store(0)
 	case size <= native.MaxUncopiedSize && count < smallReadStreak:
 		streak.Store(count + 1)
+	}
+}
+
+// shouldSkipCopy counts a read as cold if it returns true.
+func (s *readStreaks) shouldSkipCopy() bool {
+	count := s.cold.Load()
+	return count > coldReadStreak && count%coldReadStreak != 0 && s.cold.CompareAndSwap(count, count+1)
+}
+
+func (s *readStreaks) recordCopy(isFound bool) {
+	if !isFound {
+		s.cold.Add(1)
+	} else if s.cold.Load() != 0 {
+		s.cold.Store(0)
 	}
 }
 
@@ -97,17 +119,20 @@ func (r *Router) lookupInZone(
 	ctx context.Context, holder copyHolder, lookup *native.Lookup, destination []byte, result *native.LookupResult,
 ) (err error) {
 	lookup.OmitsCopiedData = true
-	streak, hotHash := r.sizeHints.findStreak(lookup.Path), hashHotBlock(lookup.Path, getStartOffset(lookup.Range))
-	if streak.Load() >= smallReadStreak || lookup.Range.IsSuffix || r.hotBlocks.contains(hotHash) || holder.isSlow() || !r.isReachable(holder.target) {
+	streaks, hotHash := r.streaks.findStreaks(lookup.Path), hashHotBlock(lookup.Path, getStartOffset(lookup.Range))
+	if streaks.small.Load() >= smallReadStreak || lookup.Range.IsSuffix || r.hotBlocks.contains(hotHash) || holder.isSlow() || !r.isReachable(holder.target) {
+		err = r.lookup(ctx, lookup, destination, result)
+	} else if streaks.shouldSkipCopy() {
+		lookup.CopyHolder = holder.incarnation
 		err = r.lookup(ctx, lookup, destination, result)
 	} else {
-		err = r.lookupWithCopy(ctx, holder, *lookup, destination, result)
+		err = r.lookupWithCopy(ctx, holder, *lookup, destination, result, streaks)
 		if result.Data.IsHot && len(result.Data.Bytes) >= minSpreadSize {
 			r.hotBlocks.add(hotHash)
 		}
 	}
 	if err == nil && result.Exists() {
-		recordSize(streak, result.Size)
+		recordSize(&streaks.small, result.Size)
 	}
 	return err
 }
@@ -115,7 +140,7 @@ func (r *Router) lookupInZone(
 // lookupWithCopy asks the path's owner for the version and holder for its bytes at once. If the owner has to ask the store, it
 // sends a HEAD for an object that holder has, and has holder send the GET for any other.
 func (r *Router) lookupWithCopy(
-	ctx context.Context, holder copyHolder, lookup native.Lookup, destination []byte, result *native.LookupResult,
+	ctx context.Context, holder copyHolder, lookup native.Lookup, destination []byte, result *native.LookupResult, streaks *readStreaks,
 ) error {
 	r.applyCaller(&lookup.Caller)
 	var found native.BlockCopy
@@ -134,6 +159,7 @@ func (r *Router) lookupWithCopy(
 		err = r.lookup(ctx, &lookup, nil, result)
 	}
 	<-isDone
+	streaks.recordCopy(found.Version.Exists())
 	if errors.Is(err, native.ErrLookupMissed) {
 		if lookup.IsHitOnly = false; found.Version.Exists() {
 			lookup.IsStat, lookup.Range = true, object.Range{}
