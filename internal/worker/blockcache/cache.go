@@ -109,6 +109,7 @@ func (c *Cache) Close() {
 	c.hugeBuffers.close()
 	for _, d := range c.disks {
 		for _, s := range d.segments {
+			d.medium.closeSegment(s)
 			s.file.Close()
 		}
 	}

@@ -10,7 +10,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
+	"syscall"
 )
 
 // A disk segment is two files: NUMBER.data has the records, with any gaps between them, and NUMBER.index has indexMagic,
@@ -41,6 +43,8 @@ const (
 type diskMedium struct {
 	directory  string
 	lastNumber atomic.Uint64
+	// openIndexes has the *os.File with the index of each *segment that takes appends. An entry is removed under its indexMutex.
+	openIndexes sync.Map
 }
 
 // getDiskSegmentCapacity trades the granularity of eviction against the number of open files.
@@ -60,7 +64,12 @@ func (d *diskMedium) createSegment(s *segment, _ int) (err error) {
 	if err = openDataFile(s, os.O_RDWR|os.O_CREATE|os.O_EXCL); err != nil {
 		return err
 	}
-	if err = os.WriteFile(s.name+indexSuffix, []byte(indexMagic), 0o600); err != nil {
+	index, err := os.OpenFile(s.name+indexSuffix, os.O_WRONLY|os.O_APPEND|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err == nil {
+		d.openIndexes.Store(s, index)
+		_, err = index.WriteString(indexMagic)
+	}
+	if err != nil {
 		d.destroySegment(s)
 	}
 	return err
@@ -75,9 +84,16 @@ func openDataFile(s *segment, flags int) error {
 	return err
 }
 
-func (d *diskMedium) closeSegment(*segment) {}
+func (d *diskMedium) closeSegment(s *segment) {
+	s.indexMutex.Lock()
+	defer s.indexMutex.Unlock()
+	if index, ok := d.openIndexes.LoadAndDelete(s); ok {
+		index.(*os.File).Close()
+	}
+}
 
 func (d *diskMedium) destroySegment(s *segment) {
+	d.closeSegment(s)
 	s.file.Close()
 	removeSegmentFiles(s.name)
 }
@@ -109,11 +125,11 @@ func (d *diskMedium) writeRecord(s *segment, offset int, stored content) error {
 	if _, err := s.file.WriteAt(padded, int64(offset)); err != nil {
 		return err
 	}
-	return appendRows(s, encodeRow(nil, stored.header.key(), entry{offset: uint32(offset), size: uint32(size)}, len(stored.data)))
+	return d.appendRows(s, encodeRow(nil, stored.header.key(), entry{offset: uint32(offset), size: uint32(size)}, len(stored.data)))
 }
 
 func (d *diskMedium) removeRecord(s *segment, key Key, e entry) {
-	_ = appendRows(s, encodeRow(nil, key, entry{offset: e.offset}, 0)) // s can have been deleted meanwhile.
+	_ = d.appendRows(s, encodeRow(nil, key, entry{offset: e.offset}, 0)) // s can have been deleted meanwhile.
 }
 
 func encodeRow(rows []byte, key Key, e entry, dataLength int) []byte {
@@ -126,10 +142,17 @@ func encodeRow(rows []byte, key Key, e entry, dataLength int) []byte {
 	return rows
 }
 
-// appendRows opens the file for each call, which saves a descriptor for each segment and detects a deleted file.
-func appendRows(s *segment, rows []byte) error {
+// appendRows fails if the file was deleted. A closed segment keeps no descriptor for it.
+func (d *diskMedium) appendRows(s *segment, rows []byte) error {
 	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()
+	if open, ok := d.openIndexes.Load(s); ok {
+		index := open.(*os.File)
+		if status, err := index.Stat(); err == nil && status.Sys().(*syscall.Stat_t).Nlink > 0 {
+			_, err = index.Write(rows)
+			return err
+		}
+	}
 	file, err := os.OpenFile(s.name+indexSuffix, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
