@@ -239,14 +239,7 @@ func (c *Connection) writePair(head, content []byte) (err error) {
 			return nil
 		}
 	}
-	if len(content) == 0 {
-		_, err = c.stream.Write(head)
-	} else if c.server.TLS == nil {
-		_, err = c.socket.WritePair(head, content, false)
-	} else if _, err = c.stream.Write(head); err == nil {
-		_, err = c.stream.Write(content)
-	}
-	return err
+	return rawsocket.WriteMessage(c.stream, head, content, false)
 }
 
 func (c *Connection) linger() {
