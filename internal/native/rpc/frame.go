@@ -190,14 +190,3 @@ func (r *frameReader) discard(size int) error {
 	_, err := io.CopyN(io.Discard, r, int64(size))
 	return err
 }
-
-// writeFrames writes frames and then data, the uncopied end of the last frame, which may be nil.
-// canHandOff is that of rawsocket.Conn.WritePair.
-func writeFrames(stream net.Conn, frames, data []byte, canHandOff bool) (err error) {
-	if socket, isPlain := stream.(*rawsocket.Conn); isPlain && len(data) > 0 {
-		_, err = socket.WritePair(frames, data, canHandOff)
-	} else if _, err = stream.Write(frames); err == nil && len(data) > 0 {
-		_, err = stream.Write(data)
-	}
-	return err
-}

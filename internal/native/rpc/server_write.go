@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/system/rawsocket"
 )
 
 // appendFrame appends the header, head and, if it is small, data. It returns the data that it did not append.
@@ -132,7 +133,7 @@ func (c *serverConnection) writeLocked(frames, data []byte) {
 	if len(frames)+len(data) > 0 {
 		c.socket.LeavePoller()
 		c.server.sweeper.add(c)
-		err = writeFrames(c.stream, frames, data, canHandOff)
+		err = rawsocket.WriteMessage(c.stream, frames, data, canHandOff)
 	}
 	c.writeSequence.Add(1)
 	c.sentBytes.Add(int64(size))

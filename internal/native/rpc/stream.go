@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/system/rawsocket"
 )
 
 const copyBufferSize = 256 << 10
@@ -118,7 +119,7 @@ func (w *chunkWriter) Write(data []byte) (count int, err error) {
 		err = errAnswered
 		if len(w.call.done) == 0 {
 			frame := header{frameType: frameChunk, callID: w.call.id, dataSize: uint32(len(chunk))}
-			err = writeFrames(w.connection.stream, frame.append(nil), chunk, false)
+			err = rawsocket.WriteMessage(w.connection.stream, frame.append(nil), chunk, false)
 		}
 		if err != nil {
 			w.hasFailed = true

@@ -32,7 +32,9 @@ func TestLargeTLSMessageLeavesNoCork(t *testing.T) {
 		t.Error(err)
 	}
 	cork := -1
-	_ = socket.raw.Control(func(descriptor uintptr) { cork, _ = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CORK) })
+	_ = socket.raw.Control(func(descriptor uintptr) {
+		cork, _ = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CORK)
+	})
 	session.Close()
 	if content := <-received; cork != 0 || !bytes.Equal(content, append(head, data...)) {
 		t.Errorf("TCP_CORK is %d, and %d bytes arrived, expected 0 and the message", cork, len(content))
