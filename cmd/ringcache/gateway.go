@@ -82,8 +82,8 @@ func (f *gatewayFlags) run(ctx context.Context) error {
 	server := s3server.New(s3server.Config{
 		Backend: backend, Keys: keys, Domains: f.server.domains, TLS: serverTLS, Overload: overloadController,
 		Usage: meter, Logger: slog.Default(),
-		PageCacheBytes: int64(f.readAheadLimit) / 8,
-		Guard:          readguard.New(writethrough.Cluster{Router: backend}, nil, gatewayGuardBytes),
+		PageCacheBytes: int64(f.readAheadLimit) / 8, VersionBufferBytes: gatewayRequestBytes / 2,
+		Guard: readguard.New(writethrough.Cluster{Router: backend}, nil, gatewayGuardBytes),
 	})
 	defer server.Close()
 	go worker.LimitHeap(ctx, int64(f.readAheadLimit+f.readAheadLimit/8)+gatewayGuardBytes+gatewayRequestBytes)

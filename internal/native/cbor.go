@@ -47,6 +47,7 @@ type results struct {
 	Uploads    []object.PendingUpload `cbor:"5,keyasint,omitzero"`
 	Parts      []object.Part          `cbor:"6,keyasint,omitzero"`
 	Ring       ring.Document          `cbor:"7,keyasint,omitzero"`
+	VersionID  string                 `cbor:"23,keyasint,omitzero"`
 	Versioning object.Versioning      `cbor:"9,keyasint,omitzero"`
 	Tags       []object.Tag           `cbor:"8,keyasint,omitzero"`
 	Cluster    rpc.ClusterIdentity    `cbor:"15,keyasint,omitzero"`

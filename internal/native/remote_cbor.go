@@ -44,6 +44,7 @@ func (r *Remote) sendMutation(ctx context.Context, method uint8, in arguments, b
 	in.KeyID = r.keyID
 	err = exchangeCBOR(call, &in, &out, func() error { return r.client.Stream(ctx, call, body, in.Options.Confirmer) })
 	object.ReportEncryption(ctx, out.Encryption)
+	object.ReportVersionID(ctx, in.Path, out.VersionID)
 	object.ReportChecksum(ctx, out.Version.ETag, out.Checksum)
 	return out, err
 }

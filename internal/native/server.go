@@ -76,6 +76,7 @@ func NewServer(config ServerConfig) *Server {
 		AcceptsCluster: s.acceptsCluster, WorkerIdentity: config.Cluster.Narrow(config.DirectoryID),
 		TryPeerMessage: config.TryPeerMessage, Usage: config.Usage, Limits: config.Limits, Logger: config.Logger,
 	}, (*handler)(s))
+	s.registerStoreQuery()
 	if config.Relay != nil {
 		s.registerRingWatch()
 	}

@@ -174,6 +174,7 @@ func (h *handler) serveMutation(ctx context.Context, request *rpc.Request, in *a
 	case methodDeleteBucket:
 		err = service.DeleteBucket(ctx, in.Path.Bucket())
 	}
+	out.VersionID = report.GetVersionID(in.Path)
 	out.Encryption, out.Checksum = report.GetEncryption(), report.GetChecksum(out.Version.ETag)
 	return out, err
 }

@@ -60,6 +60,7 @@ func TestEveryCallIsAuthorized(t *testing.T) {
 				"ListParts":        getError(remote.ListParts(ctx, upload)),
 				"ReadChecksum":     getError(remote.ReadChecksum(ctx, path)),
 				"ListTags":         getError(remote.ListTags(ctx, path)),
+				"QueryStore":       getError(remote.QueryStore(ctx, object.StoreQuery{Kind: object.QueryHead, Path: path, VersionID: "1"})),
 				"Copy source":      getError(remote.Copy(ctx, writable, source, object.CopyOptions{PutOptions: object.PutOptions{Confirmer: object.LocalCaller}})),
 				"Inheritance":      getError(remote.CreateUpload(ctx, writable, object.PutOptions{Inheritance: object.Inheritance{Path: path}})),
 				"Part copy source": getError(remote.UploadPartCopy(ctx, object.Upload{Path: writable}, 1, source)),

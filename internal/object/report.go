@@ -2,12 +2,18 @@ package object
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 )
 
 // WriteReport receives what the store's response to a mutation has beside its result. It travels in the context, as an
 // httptrace.ClientTrace does, because only the two ends of a mutation's path use it.
-type WriteReport struct{ encryption, checksum atomic.Value }
+type WriteReport struct{ encryption, checksum, version atomic.Value }
+
+type reportedVersion struct {
+	path Path
+	id   string
+}
 
 type writeReportKey struct{}
 
@@ -30,6 +36,23 @@ func ReportChecksum(ctx context.Context, etag ETag, checksum Checksum) {
 	if report, ok := ctx.Value(writeReportKey{}).(*WriteReport); ok {
 		report.checksum.Store(VersionChecksum{Fingerprint{ETag: etag}, checksum})
 	}
+}
+
+// ReportVersionID sets the ID that the store has given to a write of path, if ctx has a report.
+func ReportVersionID(ctx context.Context, path Path, id string) {
+	if report, ok := ctx.Value(writeReportKey{}).(*WriteReport); ok && !strings.ContainsFunc(id, isInvalidInValue) {
+		report.version.Store(reportedVersion{path.Clone(), id})
+	}
+}
+
+// GetVersionID returns the last reported ID if it is one of path, and not that of a copy in the trash. r may be nil.
+func (r *WriteReport) GetVersionID(path Path) string {
+	if r != nil {
+		if reported, _ := r.version.Load().(reportedVersion); reported.path == path {
+			return reported.id
+		}
+	}
+	return ""
 }
 
 // GetEncryption returns the last reported headers. r may be nil.

@@ -96,10 +96,11 @@ func WithResponseDate(ctx context.Context) (_ context.Context, date *atomic.Int6
 	return context.WithValue(ctx, responseDateKey{}, date), date
 }
 
-// reportResponse passes on the encryption headers and the date of the response to a mutation.
-func reportResponse(ctx context.Context, response *http.Response) {
+// reportResponse passes on the encryption headers, the version ID and the date of the response to a mutation of path.
+func reportResponse(ctx context.Context, path object.Path, response *http.Response) {
 	headers, _ := collectHeaders(response.Header, object.IsEncryptionHeader) // An invalid header must not fail an applied write.
 	object.ReportEncryption(ctx, headers)
+	object.ReportVersionID(ctx, path, response.Header.Get(object.HeaderVersionID))
 	if date, ok := ctx.Value(responseDateKey{}).(*atomic.Int64); ok {
 		date.Store(parseDate(response.Header))
 	}

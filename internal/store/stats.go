@@ -35,6 +35,7 @@ const (
 	operationGetLockConfiguration
 	operationGetRetention
 	operationGetLegalHold
+	operationGetAttributes
 )
 
 var operationNames = [...]string{
@@ -42,13 +43,14 @@ var operationNames = [...]string{
 	"UploadPart", "UploadPartCopy", "CompleteMultipartUpload", "AbortMultipartUpload", "ListMultipartUploads",
 	"ListParts", "ListBuckets", "HeadBucket", "CreateBucket", "DeleteBucket", "GetObjectTagging",
 	"ListObjectAnnotations", "GetBucketVersioning", "GetObjectLockConfiguration", "GetObjectRetention", "GetObjectLegalHold",
+	"GetObjectAttributes",
 }
 
 // getKind returns the kind of the operation, if its body is small. Operations of unpredictable duration are transfers.
 func (op operation) getKind() scheduler.Kind {
 	switch op {
 	case operationHead, operationHeadBucket, operationListTags, operationListAnnotations, operationGetVersioning,
-		operationGetLockConfiguration, operationGetRetention, operationGetLegalHold:
+		operationGetLockConfiguration, operationGetRetention, operationGetLegalHold, operationGetAttributes:
 		return scheduler.KindHead
 	case operationGet:
 		return scheduler.KindGet

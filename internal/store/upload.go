@@ -136,7 +136,7 @@ func (c *Client) sendBody(
 			return err
 		}
 		c.counters.writtenBytes.Add(body.Size)
-		reportResponse(ctx, response)
+		reportResponse(ctx, path, response)
 		etag, err = parseResultETag(new(response.Header.Get("Etag")))
 		if op == operationUploadPart && !body.ChecksumAlgorithm.IsValid() { // The store has computed it for the list of parts.
 			object.ReportChecksum(ctx, etag, object.ParseChecksum(response.Header.Get))

@@ -149,7 +149,7 @@ func (c *Client) Copy(
 		if err != nil || output.CopyObjectResult == nil {
 			return cmp.Or(err, errMissingResult)
 		}
-		reportResponse(ctx, getRawResponse(output.ResultMetadata))
+		reportResponse(ctx, path, getRawResponse(output.ResultMetadata))
 		version, err = parseCopyResult(output.CopyObjectResult.ETag, output.CopyObjectResult.LastModified)
 		object.ReportChecksum(ctx, version.ETag, findChecksum(output.CopyObjectResult, string(output.CopyObjectResult.ChecksumType)))
 		return err
@@ -179,7 +179,7 @@ func (c *Client) UploadPartCopy(
 		if err != nil || output.CopyPartResult == nil {
 			return cmp.Or(err, errMissingResult)
 		}
-		reportResponse(ctx, getRawResponse(output.ResultMetadata))
+		reportResponse(ctx, upload.Path, getRawResponse(output.ResultMetadata))
 		version, err = parseCopyResult(output.CopyPartResult.ETag, output.CopyPartResult.LastModified)
 		object.ReportChecksum(ctx, version.ETag, findChecksum(output.CopyPartResult, ""))
 		return err
@@ -213,7 +213,7 @@ func (c *Client) CreateUpload(ctx context.Context, path object.Path, options obj
 		if err != nil || aws.ToString(output.UploadId) == "" {
 			return cmp.Or(err, errMissingResult)
 		}
-		reportResponse(ctx, getRawResponse(output.ResultMetadata))
+		reportResponse(ctx, path, getRawResponse(output.ResultMetadata))
 		object.ReportChecksum(ctx, object.ETag{}, object.ParseChecksum(getRawResponse(output.ResultMetadata).Header.Get))
 		uploadID = *output.UploadId
 		return nil
@@ -247,7 +247,7 @@ func (c *Client) CompleteUpload(
 	err = c.sendServerSide(ctx, operationCompleteUpload, upload.Path, c.newUploadSizeLookup(upload), func(current *attempt, withWatch func(*s3.Options)) error {
 		output, err := c.sdk.CompleteMultipartUpload(current.ctx, input, withChecksumHeaders(options.Checksum), withoutEchoedKey, withWatch)
 		if err == nil {
-			reportResponse(ctx, getRawResponse(output.ResultMetadata))
+			reportResponse(ctx, upload.Path, getRawResponse(output.ResultMetadata))
 			if output.ETag != nil && *output.ETag == "" && output.Key != nil { // Ceph 16 leaves the element empty.
 				output.ETag = new(object.ComputeMultipartETag(parts).String())
 			}

@@ -271,6 +271,15 @@ func (s hiddenStore) ReadChecksum(ctx context.Context, path object.Path) (object
 	return s.client.ReadChecksum(ctx, path)
 }
 
+func (s hiddenStore) QueryStore(ctx context.Context, query object.StoreQuery) (object.StoreAnswer, error) {
+	if query.Kind != object.QueryOwner {
+		if err := s.checkObjects(ctx, query.Path); err != nil {
+			return object.StoreAnswer{}, err
+		}
+	}
+	return s.client.QueryStore(ctx, query)
+}
+
 func (s hiddenStore) ListBuckets(ctx context.Context) ([]object.Bucket, error) {
 	buckets, err := s.client.ListBuckets(ctx)
 	return slices.DeleteFunc(buckets,

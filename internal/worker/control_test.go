@@ -48,6 +48,7 @@ func TestControlPrefixAndTrashAreHidden(t *testing.T) {
 		errs["AbortUpload"] = hidden.AbortUpload(ctx, upload)
 		_, errs["Put that inherits"] = hidden.Put(ctx, "shared/copy", object.Body{}, inheriting)
 		_, errs["CreateUpload that inherits"] = hidden.CreateUpload(ctx, "shared/copy", inheriting)
+		_, errs["QueryStore"] = hidden.QueryStore(ctx, object.StoreQuery{Kind: object.QueryHead, Path: path, VersionID: "1"})
 		_, errs["ReadChecksum"] = hidden.ReadChecksum(ctx, path)
 		_, errs["ListTags"] = hidden.ListTags(ctx, path)
 		errs["Delete"] = hidden.Delete(ctx, path, object.MutationOptions{})

@@ -39,6 +39,10 @@ func (s *service) ReadChecksum(ctx context.Context, path object.Path) (object.Ve
 	return s.worker.getVisibleStore(s.caller).ReadChecksum(ctx, path)
 }
 
+func (s *service) QueryStore(ctx context.Context, query object.StoreQuery) (object.StoreAnswer, error) {
+	return s.worker.getVisibleStore(s.caller).QueryStore(ctx, query)
+}
+
 func (s *service) CheckChangeInPlace(ctx context.Context, path object.Path) error {
 	return s.worker.getVisibleStore(s.caller).CheckChangeInPlace(ctx, path)
 }

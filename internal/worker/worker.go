@@ -281,7 +281,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 	w.closers = append(w.closers, preloader.Close)
 	w.s3Server = s3server.New(s3server.Config{
 		Backend: w.router, Keys: config.Keys, Domains: config.S3Domains, TLS: config.ServerTLS, Overload: overloadController,
-		PageCacheBytes: w.budget.pages, Usage: w.usage, Logger: config.Logger,
+		PageCacheBytes: w.budget.pages, VersionBufferBytes: w.budget.readAhead / 2, Usage: w.usage, Logger: config.Logger,
 		MaxActiveRequests: min(w.budget.getMaxWaitingRequests(), s3server.DefaultMaxActiveRequests),
 		Guard:             readguard.New(cluster, guarded, w.budget.guard/2),
 	})

@@ -223,7 +223,7 @@ func (r *Request) ParseCopySource(now time.Time) (source object.CopySource, err 
 // CheckVersionID accepts only the ID that S3 gives the objects of an unversioned bucket.
 func CheckVersionID(versionID string) error {
 	if versionID != object.NullVersionID {
-		return object.ErrNotImplemented.Withf(`versionId is %q, but only the current version ("null") is served`, versionID)
+		return object.ErrNotImplemented.Withf(`versionId is %q, but this operation accepts only the current version ("null")`, versionID)
 	}
 	return nil
 }

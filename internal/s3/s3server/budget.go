@@ -18,23 +18,26 @@ const (
 	defaultBudgetTimeout = 15 * time.Second
 )
 
-// documentBudget bounds the memory of XML request bodies, in bytes.
-type documentBudget struct {
-	timeout time.Duration
-	total   *semaphore.Weighted
+// memoryBudget bounds the memory of one kind of buffer, in bytes.
+type memoryBudget struct {
+	// description names the buffers in an error.
+	description string
+	keySize     int64
+	timeout     time.Duration
+	total       *semaphore.Weighted
 	// byKeyID has a *semaphore.Weighted for each authenticated access key.
 	byKeyID sync.Map
 }
 
-func newDocumentBudget() *documentBudget {
-	return &documentBudget{timeout: defaultBudgetTimeout, total: semaphore.NewWeighted(documentBudgetSize)}
+func newMemoryBudget(description string, size, keySize int64) *memoryBudget {
+	return &memoryBudget{description: description, keySize: keySize, timeout: defaultBudgetTimeout, total: semaphore.NewWeighted(size)}
 }
 
 // acquire returns object.ErrThrottled if size bytes do not become available to keyID within the timeout.
-func (b *documentBudget) acquire(ctx context.Context, keyID string, size int64) (release func(), _ error) {
+func (b *memoryBudget) acquire(ctx context.Context, keyID string, size int64) (release func(), _ error) {
 	ctx, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
-	value, _ := b.byKeyID.LoadOrStore(keyID, semaphore.NewWeighted(keyBudgetSize))
+	value, _ := b.byKeyID.LoadOrStore(keyID, semaphore.NewWeighted(b.keySize))
 	share := value.(*semaphore.Weighted)
 	if share.Acquire(ctx, size) == nil {
 		if b.total.Acquire(ctx, size) == nil {
@@ -42,5 +45,5 @@ func (b *documentBudget) acquire(ctx context.Context, keyID string, size int64) 
 		}
 		share.Release(size)
 	}
-	return nil, object.ErrThrottled.Withf("other XML request bodies have held the memory for this one of %d bytes for %v", size, b.timeout)
+	return nil, object.ErrThrottled.Withf("other %s have held the memory for this one of %d bytes for %v", b.description, size, b.timeout)
 }

@@ -18,6 +18,9 @@ type binding struct {
 	guard  *readguard.Guard
 	// checksumReader is nil also unless the caller is strict.
 	checksumReader object.ChecksumReader
+	// querier can be nil.
+	querier  object.StoreQuerier
+	isStrict bool
 }
 
 // bindCaller allocates only for the first request of caller on the connection.
@@ -28,11 +31,12 @@ func (h *handler) bindCaller(caller object.Caller, key *auth.Key) *binding {
 	}
 	if *slot == nil || (*slot).keyID != caller.KeyID {
 		config := &h.server.config
-		bound := &binding{keyID: caller.KeyID, backend: config.Backend, guard: config.Guard.ForCaller(caller)}
+		bound := &binding{keyID: caller.KeyID, isStrict: caller.IsStrict, backend: config.Backend, guard: config.Guard.ForCaller(caller)}
 		if binder, hasCache := config.Backend.(native.CallerBinder); hasCache {
 			bound.backend = binder.BindCaller(caller, key, &h.info.reader)
 		}
 		bound.syncer, _ = bound.backend.(object.Syncer)
+		bound.querier, _ = bound.backend.(object.StoreQuerier)
 		if caller.IsStrict {
 			bound.checksumReader, _ = bound.backend.(object.ChecksumReader)
 		}

@@ -18,6 +18,7 @@ import (
 // Config is the configuration of a Server. Only Backend and Keys are required.
 type Config struct {
 	// Backend serves the requests. If it implements object.Syncer, the endpoint accepts POST ?sync.
+	// versionId, partNumber, GetObjectAttributes and the expected owner need an object.StoreQuerier.
 	// Its ctx is cancelled when the client disconnects. If the body of a Get fails, the connection is closed.
 	Backend object.Backend
 	Keys    auth.KeySource
@@ -32,6 +33,8 @@ type Config struct {
 	MaxActiveRequests int
 	// PageCacheBytes is the memory for the XML of listing pages that are requested repeatedly. 0 keeps none.
 	PageCacheBytes int64
+	// VersionBufferBytes is the memory for reads by versionId that pass the cache. It is at least 16 MiB.
+	VersionBufferBytes int64
 	// Guard, if it is not nil, refuses ranges and deletes that build on an outdated version. A cache needs one.
 	Guard *readguard.Guard
 	// Overload, if it is not nil, gives late HeadObject and GetObject requests 503 SlowDown.

@@ -254,6 +254,11 @@ func (h *handler) runCall(c *call) (err error) {
 	if err := c.checkVersionParameter(); err != nil {
 		return err
 	}
+	if definition.scope != scopeService && c.operation != CreateBucket {
+		if err := c.checkOwner(expectedOwnerHeader, path.Bucket()); err != nil {
+			return err
+		}
+	}
 	return definition.serve(c, path)
 }
 

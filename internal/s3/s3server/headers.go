@@ -15,11 +15,11 @@ import (
 type headerList []string
 
 var (
-	// commonHeaders authenticate a request, frame its body or describe its client. A presigned query has them as parameters.
+	// commonHeaders authenticate a request, frame its body, describe its client or name its bucket's owner. A presigned query has them as parameters.
 	commonHeaders = headerList{
 		"x-amz-date", "x-amz-content-sha256", "x-amz-security-token", "x-amz-algorithm", "x-amz-credential", "x-amz-expires",
 		"x-amz-signedheaders", "x-amz-signature", "x-amz-decoded-content-length", "x-amz-trailer", "x-amz-sdk-",
-		"x-amz-user-agent", "x-amz-api-version", "x-amz-cf-id",
+		"x-amz-user-agent", "x-amz-api-version", "x-amz-cf-id", expectedOwnerHeader,
 	}
 	// These two of a read permit a checksum in the response, and do not require one. See readChecksum.
 	readHeaders = headerList{"x-amz-checksum-mode", "x-amz-te"}
@@ -32,7 +32,7 @@ var (
 	}
 	sourceHeaders = headerList{
 		"x-amz-copy-source", "x-amz-copy-source-range", "x-amz-copy-source-if-match", "x-amz-copy-source-if-none-match",
-		"x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-unmodified-since",
+		"x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-unmodified-since", sourceOwnerHeader,
 	}
 	directiveHeaders = headerList{"x-amz-metadata-directive", "x-amz-tagging-directive", "x-amz-object-annotation-directive"}
 	writeConditions  = headerList{"if-match", "if-none-match"}
@@ -53,6 +53,7 @@ const optionalAttributesHeader = "x-amz-optional-object-attributes"
 var operationHeaders = [OperationCount]headerList{
 	HeadObject:              readHeaders,
 	GetObject:               readHeaders,
+	GetObjectAttributes:     {attributeNamesHeader, maxPartsHeader, partMarkerHeader},
 	PutObject:               slices.Concat(objectHeaders, checksumHeaders, writeConditions),
 	CopyObject:              slices.Concat(objectHeaders, sourceHeaders, directiveHeaders, checksumHeaders, writeConditions),
 	DeleteObject:            slices.Concat(deleteHeaders, writeConditions), // The store client refuses If-None-Match.

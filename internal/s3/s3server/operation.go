@@ -19,6 +19,7 @@ const (
 	HeadObject
 	GetObject
 	GetObjectTagging
+	GetObjectAttributes
 	PutObject
 	CopyObject
 	DeleteObject
@@ -72,6 +73,7 @@ func init() {
 		HeadObject:              {"HeadObject", auth.Read, scopePath, (*call).headObject},
 		GetObject:               {"GetObject", auth.Read, scopePath, (*call).getObject},
 		GetObjectTagging:        {"GetObjectTagging", auth.Read, scopePath, (*call).getObjectTagging},
+		GetObjectAttributes:     {"GetObjectAttributes", auth.Read, scopePath, (*call).getObjectAttributes},
 		PutObject:               {"PutObject", auth.Write, scopePath, (*call).putObject},
 		CopyObject:              {"CopyObject", auth.Write, scopePath, (*call).copyObject},
 		DeleteObject:            {"DeleteObject", auth.Write, scopePath, (*call).deleteObject},
@@ -116,6 +118,7 @@ type route struct {
 
 var objectRoutes = map[route]Operation{
 	{"GET", "tagging"}:     GetObjectTagging,
+	{"GET", "attributes"}:  GetObjectAttributes,
 	{"GET", "uploadId"}:    ListParts,
 	{"PUT", ""}:            PutObject,
 	{"PUT", "uploadId"}:    UploadPart,
@@ -167,7 +170,7 @@ func findOperation(request *s3api.Request) (operation Operation, err error) {
 	case operation == Unknown:
 		return Unknown, object.ErrNotImplemented.Withf("%s with the parameter %q is not implemented",
 			request.Method, subresource)
-	case hasPartNumber && operation != UploadPart:
+	case hasPartNumber && operation != UploadPart && operation != HeadObject && operation != GetObject:
 		return Unknown, object.ErrNotImplemented.Withf("%s with the parameter partNumber is not implemented", operation)
 	case isCopy && operation == PutObject:
 		return CopyObject, nil
@@ -193,13 +196,8 @@ func findSubresource(request *s3api.Request) (subresource string, err error) {
 		switch name {
 		case "uploadId", "list-type", "uploads", "delete", "sync", "tagging", "versions", "versioning", "location",
 			"acl", "attributes", "legal-hold", "restore", "retention", "select", "torrent":
-		case "versionId":
-			if err := s3api.CheckVersionID(parameter.Value); err != nil {
-				return "", err
-			}
-			continue
 		case "prefix", "delimiter", "marker", "start-after", "continuation-token", "encoding-type", "fetch-owner", "max-keys",
-			"key-marker", "version-id-marker", "upload-id-marker", "part-number-marker", "partNumber":
+			"key-marker", "version-id-marker", "upload-id-marker", "part-number-marker", "partNumber", "versionId":
 			continue
 		default:
 			if parameter.Value != "" || strings.HasPrefix(name, "response-") ||

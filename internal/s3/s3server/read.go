@@ -27,23 +27,28 @@ func (c *call) isRangeStale(version *object.Fingerprint) bool {
 	return validator != "" && object.ParseETag(validator) != version.ETag && s3api.ParseDate(validator) != version.LastModified
 }
 
-func (c *call) headObject(path object.Path) error {
-	options := c.parseGetOptions()
+func (c *call) headObject(path object.Path) error { return c.serveRead(path, (*call).sendHead) }
+
+func (c *call) getObject(path object.Path) error { return c.serveRead(path, (*call).sendGet) }
+
+// readExtras is what the header of a read has besides its result.
+type readExtras struct {
+	stored    object.VersionChecksum
+	partCount int
+}
+
+func (c *call) sendHead(path object.Path, options object.GetOptions, part *locatedPart) error {
 	stored, err := c.readChecksum(path, options.Range)
 	if err != nil {
 		return err
 	}
 	request := c.startRead(path, readguard.Head, object.Range{})
 	var result object.GetResult
-	result.Info, err = c.headWithConditions(path, &options.Conditions)
-	if errors.Is(err, object.ErrPreconditionFailed) && c.syncer != nil {
-		// The client may have its ETag from a direct write that the cache has not seen yet.
-		if err = c.syncer.Sync(c.ctx, path); err == nil {
-			result.Info, err = c.headWithConditions(path, &options.Conditions)
-		}
+	if result.Info, err = c.headAndRecheck(path, &options.Conditions); part.hasChanged(result.Fingerprint, err) {
+		return errPartChanged
 	}
 	if err == nil {
-		if c.isRangeStale(&result.Fingerprint) {
+		if part == nil && c.isRangeStale(&result.Fingerprint) {
 			options.Range = object.Range{}
 		}
 		result.Offset, result.Length, err = options.Range.Resolve(result.Size)
@@ -56,7 +61,19 @@ func (c *call) headObject(path object.Path) error {
 	if err != nil {
 		return c.sendReadError(&result.Info, err)
 	}
-	return c.writeObjectHeader(&result, options.Range.IsSet, &stored)
+	return c.writeObjectHeader(&result, options.Range.IsSet, &readExtras{stored, part.getPartCount()})
+}
+
+// headAndRecheck asks the store before a condition fails.
+func (c *call) headAndRecheck(path object.Path, conditions *object.ReadConditions) (object.Info, error) {
+	info, err := c.headWithConditions(path, conditions)
+	if errors.Is(err, object.ErrPreconditionFailed) && c.syncer != nil {
+		// The client may have its ETag from a direct write that the cache has not seen yet.
+		if err = c.syncer.Sync(c.ctx, path); err == nil {
+			info, err = c.headWithConditions(path, conditions)
+		}
+	}
+	return info, err
 }
 
 func (c *call) headWithConditions(path object.Path, conditions *object.ReadConditions) (object.Info, error) {
@@ -67,15 +84,14 @@ func (c *call) headWithConditions(path object.Path, conditions *object.ReadCondi
 	return info, conditions.Check(info.Fingerprint)
 }
 
-func (c *call) getObject(path object.Path) error {
-	options := c.parseGetOptions()
+func (c *call) sendGet(path object.Path, options object.GetOptions, part *locatedPart) error {
 	stored, err := c.readChecksum(path, options.Range)
 	if err != nil {
 		return err
 	}
 	guard, request := c.guard, c.startRead(path, c.classifyGet(&options), options.Range)
 	result, err := c.backend.Get(c.ctx, path, options)
-	if options.Range.IsSet && (err == nil || errors.Is(err, object.ErrInvalidRange)) && c.isRangeStale(&result.Fingerprint) {
+	if part == nil && options.Range.IsSet && (err == nil || errors.Is(err, object.ErrInvalidRange)) && c.isRangeStale(&result.Fingerprint) {
 		if err == nil {
 			result.Body.Close()
 		}
@@ -86,6 +102,9 @@ func (c *call) getObject(path object.Path) error {
 		defer result.Body.Close()
 	} else if errors.Is(err, readguard.ErrObjectChanged) {
 		guard.RecordOwnerRefusal(&request)
+	}
+	if part.hasChanged(result.Fingerprint, err) {
+		return errPartChanged
 	}
 	request.Now = time.Now()
 	served := readguard.Response{
@@ -103,16 +122,21 @@ func (c *call) getObject(path object.Path) error {
 	if err != nil {
 		return c.sendReadError(&result.Info, err)
 	}
-	if err := c.writeObjectHeader(&result, options.Range.IsSet, &stored); err != nil {
+	if err := c.writeObjectHeader(&result, options.Range.IsSet, &readExtras{stored, part.getPartCount()}); err != nil {
 		return err
 	}
 	c.sentSize, err = io.Copy(c.exchange, result.Body)
 	guard.Finish(&request, &served, c.sentSize == result.Length)
-	if c.sentSize > 0 && c.sentSize < result.Length {
+	return c.finishBody(result.Length, err)
+}
+
+// finishBody follows the copy of a body of length bytes, which has returned err.
+func (c *call) finishBody(length int64, err error) error {
+	if c.sentSize > 0 && c.sentSize < length {
 		c.status = 0
 		return nil // The exchange sends what it has and closes the connection, which tells the client of the failure.
 	}
-	if err == nil && c.sentSize != result.Length {
+	if err == nil && c.sentSize != length {
 		return io.ErrUnexpectedEOF
 	}
 	return err
@@ -150,13 +174,16 @@ func (c *call) addETagHeader(etag *object.ETag) {
 
 func (c *call) addVersionHeaders(version *object.Fingerprint) {
 	c.addETagHeader(&version.ETag)
-	if version.LastModified != 0 {
-		c.exchange.Output = append(http1.AppendDate(append(c.exchange.Output, "Last-Modified: "...),
-			version.LastModified), "\r\n"...)
+	c.addLastModifiedHeader(version.LastModified)
+}
+
+func (c *call) addLastModifiedHeader(unixSeconds int64) {
+	if unixSeconds != 0 {
+		c.exchange.Output = append(http1.AppendDate(append(c.exchange.Output, "Last-Modified: "...), unixSeconds), "\r\n"...)
 	}
 }
 
-func (c *call) writeObjectHeader(result *object.GetResult, hasRange bool, stored *object.VersionChecksum) error {
+func (c *call) writeObjectHeader(result *object.GetResult, hasRange bool, extras *readExtras) error {
 	overrides, err := c.request.ParseResponseOverrides()
 	if err != nil {
 		return err
@@ -171,8 +198,11 @@ func (c *call) writeObjectHeader(result *object.GetResult, hasRange bool, stored
 		c.startResponse(http.StatusOK)
 	}
 	c.addVersionHeaders(&result.Fingerprint)
-	if stored.Version == result.Fingerprint { // Otherwise none was read, or the object has changed since.
-		c.addChecksumHeaders(stored.Checksum)
+	if extras.partCount > 0 {
+		exchange.AddHeader("x-amz-mp-parts-count", strconv.Itoa(extras.partCount))
+	}
+	if extras.stored.Version == result.Fingerprint { // Otherwise none was read, or the object has changed since.
+		c.addChecksumHeaders(extras.stored.Checksum)
 	}
 	exchange.Output = append(exchange.Output, "Accept-Ranges: bytes\r\n"...)
 	if overrides == "" {

@@ -16,6 +16,9 @@ func (c *call) startResponse(status int) {
 	c.status = status
 	c.exchange.StartResponse(status)
 	c.exchange.Output = append(c.exchange.Output, c.report.GetEncryption()...)
+	if versionID := c.report.GetVersionID(c.path); versionID != "" {
+		c.exchange.AddHeader(object.HeaderVersionID, versionID)
+	}
 	if status == http.StatusMethodNotAllowed {
 		c.exchange.AddHeader("Allow", getAllowedMethods(c.request.Path))
 	}

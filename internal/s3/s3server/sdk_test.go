@@ -143,6 +143,7 @@ var sampleTexts = map[string]string{
 	"Bucket": "bucket", "CopySource": "bucket/source", "Range": "bytes=1-2", "CopySourceRange": "bytes=1-2",
 	"IfNoneMatch": "*", "ACL": object.ACLBucketOwner, "ChecksumAlgorithm": "SHA1", "ContinuationToken": "next",
 	"MetadataDirective": "REPLACE", "TaggingDirective": "REPLACE", "OptionalObjectAttributes": "RestoreStatus", "EncodingType": "url",
+	"ExpectedBucketOwner": "other", "ExpectedSourceBucketOwner": "other",
 }
 
 // setField gives the field at path a value other than its default. It creates the structures and lists on the way.
@@ -215,7 +216,7 @@ var baseFields = map[string][]string{
 
 // fieldsWithoutEffect maps a pattern of "Operation.Field" to the reason for which such a field can change no outcome here.
 var fieldsWithoutEffect = map[string]string{
-	`\.(Bucket|Key|CopySource|UploadId|PartNumber|Body|Parts\.ETag)$|CopyObject\.MetadataDirective`: "every request of the test has it",
+	`\.(Bucket|Key|CopySource|UploadId|PartNumber|Body|Parts\.ETag)$|CopyObject\.MetadataDirective|\.ObjectAttributes$`: "every request of the test has it",
 	`\.ContentLength$`:                 "it is the size of the body",
 	`Object\.ChecksumMode`:             "only a strict read returns a checksum",
 	`\.BypassGovernanceRetention`:      "no version of a bucket with Object Lock is deleted",
@@ -278,8 +279,6 @@ func TestMeaningThatWouldBeDroppedIsRefusedByName(t *testing.T) {
 		{"POST /bucket?delete", "", "<Delete><Object><Key>a</Key><Future/></Object></Delete>", "Future"},
 		{"POST /bucket/key?uploadId=a", "", "<C><Part><PartNumber>1</PartNumber><Future/></Part></C>", "Future"},
 		{"PUT /bucket", "", "<C><LocationConstraint>eu-west-1</LocationConstraint></C>", "LocationConstraint"},
-		{"GET /versioned/key?versionId=null", "", "", "versionId"},
-		{"HEAD /versioned/key?versionId=null", "", "", "versionId"},
 		{"DELETE /versioned/key?versionId=null", "", "", "versionId"},
 		{"PUT /bucket/key", "x-amz-copy-source: versioned/key?versionId=null", "", "versionId"},
 		{"PUT /bucket/key?uploadId=a&partNumber=1", "x-amz-copy-source: versioned/key?versionId=null", "", "versionId"},

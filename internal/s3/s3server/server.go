@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/s3/http1"
 	"github.com/loxbridge/ringcache/internal/s3/s3api"
 )
@@ -23,7 +24,9 @@ type Server struct {
 
 	keepAliveInterval               time.Duration
 	calls                           sync.Pool
-	documentBudget                  *documentBudget
+	documentBudget, versionBudget   *memoryBudget
+	owners                          ownerTable
+	parts                           partTable
 	pages                           pageCache
 	activeCount                     atomic.Int64
 	requestShares, connectionShares *auth.Shares
@@ -36,10 +39,13 @@ func New(config Config) *Server {
 	config.Region = cmp.Or(config.Region, defaultRegion)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.MaxActiveRequests = cmp.Or(config.MaxActiveRequests, DefaultMaxActiveRequests)
+	config.VersionBufferBytes = max(config.VersionBufferBytes, 2*object.MaxQueryLength)
 	config.Domains = append([]string{"localhost"}, config.Domains...)
 	s := &Server{
-		config: config, keepAliveInterval: defaultKeepAliveInterval, documentBudget: newDocumentBudget(),
-		requestShares: auth.NewShares(config.Keys), connectionShares: auth.NewShares(config.Keys),
+		config: config, keepAliveInterval: defaultKeepAliveInterval,
+		documentBudget: newMemoryBudget("XML request bodies", documentBudgetSize, keyBudgetSize),
+		versionBudget:  newMemoryBudget("reads of earlier versions", config.VersionBufferBytes, config.VersionBufferBytes/2),
+		requestShares:  auth.NewShares(config.Keys), connectionShares: auth.NewShares(config.Keys),
 	}
 	s.pages.pages, s.pages.freeBytes = map[pageKey]*encodedPage{}, config.PageCacheBytes
 	s.calls.New = func() any {

@@ -86,7 +86,7 @@ func TestUnsupportedRequestsChangeNothing(t *testing.T) {
 		{"DELETE /bucket/key?tagging", "", "NotImplemented"},
 		{"DELETE /bucket/key?versionId=3", "", "NotImplemented"},
 		{"DELETE /bucket/key", "x-amz-if-match-size: 1", "NotImplemented"},
-		{"GET /bucket/key?partNumber=1", "", "NotImplemented"},
+		{"DELETE /bucket/key?partNumber=1", "", "NotImplemented"},
 		{"PATCH /bucket/key", "", "MethodNotAllowed"},
 		{"PUT /bucket/key", "x-amz-server-side-encryption-customer-algorithm: AES256", "NotImplemented"},
 		{"PUT /bucket/key?X-Amz-Grant-Read=a", "", "NotImplemented"},

@@ -9,20 +9,32 @@ import (
 )
 
 // The cache has only the current version of each path. That is the version "null" as long as its bucket has never had
-// versioning, which the store is asked before each request that names or lists versions.
+// versioning, which the store is asked before each request that lists versions or names that one.
 
 func (c *call) checkUnversioned(bucket string) error {
 	versioning, err := c.backend.GetVersioning(c.ctx, bucket)
 	if err == nil && versioning.Status != "" {
-		return object.ErrNotImplemented.Withf("versionId and ListObjectVersions are not implemented for bucket %q, "+
+		return object.ErrNotImplemented.Withf("ListObjectVersions, and versionId on other requests than reads, are not implemented for bucket %q, "+
 			"whose versioning is %s; send this request to the store", bucket, versioning.Status)
 	}
 	return err
 }
 
-// checkVersionParameter follows findSubresource, which has refused every ID but "null".
+// checkVersionParameter leaves the versionId of a read to selectVersion.
 func (c *call) checkVersionParameter() error {
-	if _, hasVersionID := c.request.Query.Lookup("versionId"); hasVersionID || c.operation == ListObjectVersions {
+	if len(c.request.Query) == 0 || c.operation == HeadObject || c.operation == GetObject || c.operation == GetObjectAttributes {
+		return nil
+	}
+	hasVersionID := false
+	for _, parameter := range c.request.Query {
+		if parameter.Name == "versionId" {
+			if err := s3api.CheckVersionID(parameter.Value); err != nil {
+				return err
+			}
+			hasVersionID = true
+		}
+	}
+	if hasVersionID || c.operation == ListObjectVersions {
 		return c.checkUnversioned(c.request.Path.Bucket())
 	}
 	return nil

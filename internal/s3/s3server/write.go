@@ -119,6 +119,9 @@ func (c *call) parseCopySource() (object.CopySource, error) {
 	if err = c.checkAccess(auth.Read, source.Path); err == nil && c.request.HasSourceVersionID() {
 		err = c.checkUnversioned(source.Path.Bucket())
 	}
+	if err == nil {
+		err = c.checkOwner(sourceOwnerHeader, source.Path.Bucket())
+	}
 	return source, err
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/must"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
@@ -87,7 +88,7 @@ func checkNullVersion(t *testing.T, cluster *localcluster.Cluster, enableVersion
 	enableVersioning()
 	cached.Put(*key, "new")
 	for name, err := range sendRequests() {
-		if err == nil || !strings.Contains(err.Error(), "StatusCode: 501") {
+		if name != "HEAD" && (err == nil || !strings.Contains(err.Error(), "StatusCode: 501")) { // checkReadOptions covers reads.
 			t.Errorf("%s with versioning returned %v, expected status 501", name, err)
 		}
 	}
@@ -133,6 +134,12 @@ func TestClusterOnEmulator(t *testing.T) {
 		_, err := clustertest.Dial(t, cluster).Put(t.Context(), direct.Path("stale"), multipartContent, options)
 		direct.ExpectError("Put", err, object.ErrPreconditionFailed)
 		cached.ExpectContent("stale", "new")
+	})
+	t.Run("ReadOptionsAreThoseOfTheStore", func(t *testing.T) {
+		longtest.Require(t)
+		checkReadOptions(t, cluster, emulator.BucketOwner, func(bucket *string) {
+			control.SetSettings(emulator.Settings{VersionedPrefixes: emulator.PrefixList(*bucket + "/")})
+		})
 	})
 	t.Run("VersionsNeedAnUnversionedBucket", func(t *testing.T) {
 		checkNullVersion(t, cluster, func() {

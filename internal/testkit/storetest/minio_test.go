@@ -283,6 +283,7 @@ func TestClusterOnMinIO(t *testing.T) {
 	t.Run("MoveKeepsObjectLockOrIsRefused", func(t *testing.T) { checkMoveKeepsLock(t, cluster, external.Endpoint) })
 	t.Run("AppendLeavesObjectLockAsTheStore", func(t *testing.T) { checkAppendLeavesLockAsTheStore(t, cluster) })
 	t.Run("ChecksumsAreThoseOfTheStore", func(t *testing.T) { checkChecksums(t, cluster, false) })
+	t.Run("ReadOptionsAreThoseOfTheStore", func(t *testing.T) { checkReadOptions(t, cluster, external.AccessKeyID, nil) })
 	t.Run("VersionsNeedAnUnversionedBucket", func(t *testing.T) {
 		checkNullVersion(t, cluster, func() {
 			_, err := newSDKClient(cluster, external.Endpoint).PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{

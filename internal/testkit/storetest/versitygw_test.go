@@ -23,12 +23,12 @@ import (
 )
 
 // startVersityGateway runs versitygw, an independent S3 server, on a temporary directory.
-func startVersityGateway(t *testing.T) *localcluster.ExternalStore {
+func startVersityGateway(t *testing.T, options ...string) *localcluster.ExternalStore {
 	address := clustertest.ReserveAddress(t)
 	external := &localcluster.ExternalStore{Endpoint: "http://" + address, AccessKeyID: "test-access-key", Secret: rand.Text()}
 	process := &localcluster.Process{
 		Name: "versitygw", Binary: "versitygw",
-		Arguments:   []string{"--port", address, "--health", "/health", "--keep-alive", "--quiet", "posix", t.TempDir()},
+		Arguments:   slices.Concat([]string{"--port", address, "--health", "/health", "--keep-alive", "--quiet", "posix"}, options, []string{t.TempDir()}),
 		Environment: []string{"ROOT_ACCESS_KEY_ID=" + external.AccessKeyID, "ROOT_SECRET_ACCESS_KEY=" + external.Secret},
 		LogPath:     filepath.Join(t.TempDir(), "versitygw.log"),
 		ReadyURL:    external.Endpoint + "/health",
@@ -43,6 +43,15 @@ func startVersityGateway(t *testing.T) *localcluster.ExternalStore {
 func TestVersityGatewayKeepsContract(t *testing.T) {
 	external := startVersityGateway(t)
 	storetest.RunContract(t, storetest.Dial(t, external.Endpoint, external.AccessKeyID, external.Secret))
+}
+
+func TestReadOptionsAreThoseOfVersityGateway(t *testing.T) {
+	t.Parallel()
+	external := startVersityGateway(t, "--versioning-dir", t.TempDir())
+	for _, bucket := range []string{localcluster.DefaultBucket, localcluster.ControlBucket} {
+		clustertest.RequireNoError(t, storetest.Dial(t, external.Endpoint, external.AccessKeyID, external.Secret).CreateBucket(t.Context(), bucket))
+	}
+	checkReadOptions(t, clustertest.Start(t, localcluster.Options{ExternalStore: external, WorkerCount: 2}), external.AccessKeyID, nil)
 }
 
 func TestClusterRunsOnVersityGateway(t *testing.T) {

@@ -179,6 +179,19 @@ func (s *Storage) UploadPartCopy(
 	return s.putPart(ctx, upload, partNumber, object.Body{Reader: result.Body, Size: result.Length})
 }
 
+// ListObjectParts returns the object at path, with no parts unless it is the result of a multipart upload.
+func (s *Storage) ListObjectParts(path object.Path) (info object.Info, parts []object.PartExtent, err error) {
+	err = s.viewObject(path, func(_ *bolt.Tx, current record) error {
+		info = current.Info
+		for index, offset := 0, int64(0); info.ETag.Form > 1 && index < len(current.blobs); index++ {
+			parts = append(parts, object.PartExtent{Offset: offset, Length: current.blobs[index].size, PartCount: len(current.blobs)})
+			offset += current.blobs[index].size
+		}
+		return nil
+	})
+	return info, parts, err
+}
+
 // assembleParts returns the object made of the requested parts, and the set of their numbers.
 func assembleParts(stored map[int]record, requested []object.Part) (assembled record, numbers map[int]bool, err error) {
 	if len(requested) == 0 {
