@@ -10,6 +10,8 @@ const (
 	probeInterval = 20 * time.Millisecond
 	// A probe stops after maxUnreadSampleCount samples that nobody has read, so that a worker without slow calls has none.
 	maxUnreadSampleCount = 100
+	// Under idleProbeDelay it stops after maxIdleSampleCount. Each sample wakes three threads of an idle worker.
+	maxIdleSampleCount, idleProbeDelay = 10, 3 * time.Millisecond
 	// A sample has a weight of 1/probeSmoothing, and counts as at most maxProbeSample. So one pause of the process is no overload.
 	probeSmoothing, maxProbeSample = 4, 100 * time.Millisecond
 )
@@ -34,10 +36,17 @@ func (p *CPUProbe) GetDelay() time.Duration {
 	return time.Duration(p.delay.Load())
 }
 
+func getUnreadLimit(delay time.Duration) int32 {
+	if delay < idleProbeDelay {
+		return maxIdleSampleCount
+	}
+	return maxUnreadSampleCount
+}
+
 func (p *CPUProbe) run() {
 	defer p.isRunning.Store(false)
 	defer p.delay.Store(0)
-	for delay := time.Duration(0); p.unreadCount.Add(1) <= maxUnreadSampleCount; {
+	for delay := time.Duration(0); p.unreadCount.Add(1) <= getUnreadLimit(delay); {
 		dueAt := time.Now().Add(probeInterval)
 		time.Sleep(probeInterval)
 		runtime.Gosched() // A goroutine that a timer wakes passes the run queue.

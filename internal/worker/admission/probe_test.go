@@ -30,3 +30,15 @@ func TestProbeReportsAStandingQueueButNotAPause(t *testing.T) {
 		}
 	})
 }
+
+func TestProbeOfAnIdleWorkerStopsEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var eventCount atomic.Int64
+		probe := CPUProbe{RunEvent: func() { eventCount.Add(1) }}
+		probe.GetDelay()
+		time.Sleep(time.Minute)
+		if count := eventCount.Load(); count != maxIdleSampleCount {
+			t.Errorf("the probe took %d samples, expected %d", count, maxIdleSampleCount)
+		}
+	})
+}
