@@ -282,6 +282,21 @@ func TestJoinersShareEpochsDuringBackoff(t *testing.T) {
 	})
 }
 
+// A large ring always has a few members that stall, and is not overloaded by their removals.
+func TestFewStallsDoNotDelayTheTakeoversOfALargeRing(t *testing.T) {
+	longtest.Require(t)
+	t.Parallel()
+	s := newScript(t, 150)
+	for _, w := range s.workers[:4] {
+		s.pauseWorker(w, 2500*time.Millisecond)
+		s.wait(4 * time.Second)
+	}
+	s.expectBranchCount("ended: removed from the ring by another worker", 4)
+	s.waitUntil("the ring converges", time.Minute, s.isConverged)
+	s.crash(true, s.workers[0])
+	s.waitForTakeover("a silent worker", silenceTakeoverLimit, s.workers[0])
+}
+
 // Each removal of a stalled worker would add to the overload that stalls the next.
 func TestOverloadedRingBacksOff(t *testing.T) {
 	t.Parallel()

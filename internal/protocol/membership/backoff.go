@@ -10,7 +10,8 @@ import (
 
 // In an overloaded ring, each removal of a live worker adds load and silences the next. A removed member that answers
 // its probes just too late shows this, and the coordinator's next epoch slows failure detection for everyone. Members
-// that stay silent never raise the backoff, however many they are.
+// that stay silent never raise the backoff, however many they are. A large ring always has a few members that stall for
+// reasons of their own, so there a removal counts by its share of the ring.
 
 type backoffState struct {
 	backoffLevel int
@@ -20,6 +21,9 @@ type backoffState struct {
 	pendingBackoff time.Duration
 	// countedID is that of the last premature removal. One worker that keeps stalling says nothing about the ring.
 	countedID string
+	// countedEpoch has that removal, and has added countedBackoff.
+	countedEpoch   uint64
+	countedBackoff time.Duration
 }
 
 type eviction struct {
@@ -27,6 +31,8 @@ type eviction struct {
 	epoch  uint64
 	// endTick is the last tick in which an answer makes the removal premature.
 	endTick int
+	// backoff is added if it is.
+	backoff time.Duration
 }
 
 func (m *Machine) getSilenceTicks() int { return silenceTicks << m.backoffLevel }
@@ -49,14 +55,15 @@ func (m *Machine) getNextBackoffSeconds() int {
 
 func (m *Machine) recordEvictions(members []*ring.Member) {
 	m.evictions = slices.DeleteFunc(m.evictions, func(e eviction) bool { return m.tickCount > e.endTick })
+	backoff := backoffStep * membersPerBackoffStep / time.Duration(max(len(m.current.Members)+len(members), membersPerBackoffStep))
 	for _, member := range members {
 		m.evictions = append(m.evictions, eviction{
-			member, m.current.Epoch, m.tickCount + prematureRemovalTicks<<m.backoffLevel,
+			member, m.current.Epoch, m.tickCount + prematureRemovalTicks<<m.backoffLevel, backoff,
 		})
 	}
 }
 
-// recordPrematureRemoval receives the heartbeats of workers that are not members. Each epoch counts once at most.
+// recordPrematureRemoval receives the heartbeats of workers that are not members. Each epoch adds one backoffStep at most.
 func (m *Machine) recordPrematureRemoval(heartbeat *Message) {
 	index := slices.IndexFunc(m.evictions, func(e eviction) bool {
 		return e.member.Incarnation == heartbeat.From.Incarnation && m.tickCount <= e.endTick && e.member.ID != m.countedID
@@ -65,6 +72,12 @@ func (m *Machine) recordPrematureRemoval(heartbeat *Message) {
 		return
 	}
 	counted := m.evictions[index]
-	m.pendingBackoff, m.countedID = m.pendingBackoff+backoffStep, counted.member.ID
-	m.evictions = slices.DeleteFunc(m.evictions, func(e eviction) bool { return e.epoch == counted.epoch })
+	if counted.epoch != m.countedEpoch {
+		m.countedEpoch, m.countedBackoff = counted.epoch, 0
+	}
+	added := min(counted.backoff, backoffStep-m.countedBackoff)
+	m.pendingBackoff, m.countedBackoff, m.countedID = m.pendingBackoff+added, m.countedBackoff+added, counted.member.ID
+	m.evictions = slices.DeleteFunc(m.evictions, func(e eviction) bool {
+		return e == counted || (e.epoch == counted.epoch && m.countedBackoff == backoffStep)
+	})
 }

@@ -73,7 +73,9 @@ const (
 
 	// A removal was premature if the member answers within prematureRemovalTicks. Each adds backoffStep to the
 	// backoff, and each full step that remains is one level, which doubles the silence timeout and the spacing of joins.
+	// In a ring of over membersPerBackoffStep members, it adds proportionally less.
 	prematureRemovalTicks = 10
+	membersPerBackoffStep = 30
 	backoffStep           = time.Minute
 	maxBackoffLevel       = 3
 )
