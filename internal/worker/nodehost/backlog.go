@@ -5,15 +5,22 @@ import "time"
 // minBacklog is the wait from which the event queue counts toward the worker's slowness. Bursts cause shorter ones.
 const minBacklog = 500 * time.Millisecond
 
+// joinGracePeriod is how long after a join the event queue does not count. A joiner has a backlog until it has its replicas.
+const joinGracePeriod = 30 * time.Second
+
 // backlogProbe measures how long peer messages wait. Heartbeats overtake them, so membership would not notice a worker
 // that has too little CPU for its share of the load. Only events use it.
 type backlogProbe struct {
 	// queuedAt is not zero while the probe waits.
 	queuedAt time.Time
 	lastWait time.Duration
+	// graceEndsAt is joinGracePeriod after the latest call of restartGrace.
+	graceEndsAt time.Time
 }
 
-// measureBacklog returns the wait of the latest probe, or 0 if that is under minBacklog, and queues the next one.
+func (p *backlogProbe) restartGrace() { p.graceEndsAt = time.Now().Add(joinGracePeriod) }
+
+// measureBacklog returns the wait of the latest probe, or 0 if that is under minBacklog or in the grace period, and queues the next one.
 func (p *backlogProbe) measureBacklog(queue *eventQueue) time.Duration {
 	wait := p.lastWait
 	if p.queuedAt.IsZero() {
@@ -22,7 +29,7 @@ func (p *backlogProbe) measureBacklog(queue *eventQueue) time.Duration {
 	} else {
 		wait = time.Since(p.queuedAt)
 	}
-	if wait < minBacklog {
+	if wait < minBacklog || time.Now().Before(p.graceEndsAt) {
 		return 0
 	}
 	return wait

@@ -31,3 +31,18 @@ func TestBacklogCountsOnlyLongWaits(t *testing.T) {
 		}
 	})
 }
+
+func TestBacklogOfAJoinerCountsAfterTheGracePeriod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var probe backlogProbe
+		queue := &eventQueue{ready: make(chan struct{}, 1)}
+		probe.restartGrace()
+		probe.measureBacklog(queue)
+		for _, expected := range []time.Duration{0, joinGracePeriod} {
+			time.Sleep(joinGracePeriod / 2)
+			if actual := probe.measureBacklog(queue); actual != expected {
+				t.Errorf("the backlog is %v, expected %v", actual, expected)
+			}
+		}
+	})
+}

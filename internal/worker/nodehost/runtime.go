@@ -127,6 +127,9 @@ func (r *Runtime) createNode() {
 	}
 	var probe backlogProbe
 	config.Membership.MeasureLoadDelay = func() time.Duration {
+		if isNew := probe.graceEndsAt.IsZero() || r.node.Network.Settled == nil; isNew && config.Membership.Previous.SlowCount == 0 {
+			probe.restartGrace()
+		}
 		backlog := probe.measureBacklog(&r.queue)
 		if measure := r.config.Node.Membership.MeasureLoadDelay; measure != nil {
 			return max(measure(), backlog)
