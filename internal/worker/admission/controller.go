@@ -18,6 +18,9 @@ import (
 const (
 	// A queue that has not been empty for maxBurstDuration is an excess if it overflows. Its calls then wait no longer.
 	maxBurstDuration = 4 * time.Second
+	// A call that has waited for starvationDelay can start until starvedLimit calls run. Slots expire, so that allows about 300 calls
+	// a second, which a fraction of a core serves.
+	starvationDelay, starvedLimit = scheduler.MaxQueueDelay / 2, 256
 	// An access key is no part of an excess if another has over minorKeyRatio times as many waiting calls.
 	minorKeyRatio = 8
 	// reserveShare is the part of the limit by which access keys without another call can exceed it.
@@ -65,6 +68,7 @@ type Controller struct {
 	// emptyAt is the latest time at which a call arrived and found none waiting.
 	emptyAt time.Time
 	trend   queueTrend
+	peak    queuePeak
 	// shedAt is the latest time at which a call was shed for lack of capacity, here or after its start.
 	shedAt time.Time
 	// shedBacklog is the number of waiting calls of busiestKey at shedAt.
@@ -275,11 +279,27 @@ func (c *Controller) findExpiredCall(now time.Time) *call {
 	return nil
 }
 
+// isStarved reports whether waiting starts beyond the limit. Other work, such as a recovery or a busy host, can keep the CPU's
+// queue long however few calls run, and the limit at its minimum. A steady queue has a fixed number of clients, which must
+// not fail for that. More calls would not help against an excess, the store's queue or full memory.
+func (c *Controller) isStarved(waiting *call, now time.Time) bool {
+	if now.Sub(waiting.arrivedAt) < starvationDelay || c.root.runningCount >= starvedLimit || c.peak.isGrowing(now) || c.trend.isDraining {
+		return false
+	}
+	return waiting.arrivedAt.After(c.shedAt) && waiting.arrivedAt.After(c.limit.memoryFullAt) &&
+		c.config.GetStoreEstimate(waiting.path).QueueDelay < minTargetDelay/4
+}
+
 func (c *Controller) startWaitingCalls(now time.Time) {
 	c.trend.update(now)
+	c.peak.update(c.getWaitingCount(), now)
 	for c.root.waiting.Len() > 0 {
 		if expired := c.findExpiredCall(now); expired != nil {
 			c.refuseCall(expired)
+			continue
+		}
+		if oldest := c.root.getOldest(); c.isStarved(oldest, now) {
+			c.startCall(oldest, now)
 			continue
 		}
 		isLimiting := c.isLimiting(now)

@@ -37,7 +37,8 @@ type model struct {
 	callCount, excessCount atomic.Int64
 	// queuedEventCount is the number of calls in runEvents.
 	queuedEventCount atomic.Int64
-	storeQueueDelay  time.Duration
+	// otherCPUDelay is the wait for the CPU that no call causes.
+	storeQueueDelay, otherCPUDelay time.Duration
 }
 
 func runModel(t *testing.T, test func(*testing.T, *model)) {
@@ -51,7 +52,7 @@ func runModel(t *testing.T, test func(*testing.T, *model)) {
 				return scheduler.Estimate{HeadLatency: 20 * time.Millisecond, QueueDelay: m.storeQueueDelay}
 			},
 			GetCPUDelay: func() time.Duration {
-				return min(time.Duration(m.queuedEventCount.Load())*eventDuration, maxProbeSample)
+				return min(time.Duration(m.queuedEventCount.Load())*eventDuration+m.otherCPUDelay, maxProbeSample)
 			},
 		})
 		test(t, m)

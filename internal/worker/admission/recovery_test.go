@@ -113,3 +113,25 @@ func TestTakeoverWithAStoreQueueRefusesNoCall(t *testing.T) {
 		}
 	})
 }
+
+// During a recovery, the event loop is busy with replicas, and misses wait for other workers.
+func TestFixedNumberOfClientsIsNotRefusedForTheCPUTimeOfOtherWork(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		m.otherCPUDelay = maxProbeSample
+		endAt := time.Now().Add(time.Minute)
+		for index := range 2000 {
+			m.clients.Go(func() {
+				for time.Sleep(time.Duration(index) * time.Millisecond); time.Now().Before(endAt); {
+					_, _ = m.runCall("busy", noTimeout, func(context.Context) error {
+						time.Sleep(time.Second)
+						return nil
+					})
+				}
+			})
+		}
+		time.Sleep(time.Until(endAt))
+		if count := m.refusalCount.Load(); count > 0 {
+			t.Errorf("%d calls were refused and %d succeeded, expected no refusal", count, m.successCount.Load())
+		}
+	})
+}
