@@ -20,9 +20,8 @@ const (
 	unsignedPayload = "UNSIGNED-PAYLOAD"
 	timestampLayout = "20060102T150405Z"
 
-	maxClockSkew         = 15 * time.Minute
-	maxPresignedSeconds  = 7 * 24 * 60 * 60
-	maxCachedSigningKeys = 64
+	maxClockSkew        = 15 * time.Minute
+	maxPresignedSeconds = 7 * 24 * 60 * 60
 )
 
 // Identity is the result of authentication. Its strings alias the request.
@@ -44,7 +43,9 @@ func (i *Identity) GetRegion() string {
 
 // signingKey is an HMAC-SHA256 key as its two padded blocks. crypto/hmac would allocate for each signature.
 type signingKey struct {
-	owner        *auth.Key
+	owner *auth.Key
+	// credential is set before the key is cached.
+	credential   string
 	inner, outer [sha256.BlockSize]byte
 }
 
@@ -93,11 +94,12 @@ func (k *signingKey) matches(buffer []byte, signature string, digest [sha256.Siz
 	return subtle.ConstantTimeCompare(expectedText[:], []byte(signature)) == 1
 }
 
-// Verifier checks signatures. It caches signing keys and reuses its buffers, so it serves one goroutine at a time.
+// Verifier checks signatures. It reuses its buffers, so it serves one goroutine at a time.
 type Verifier struct {
 	Keys auth.KeySource
+	// Cache may be nil. Only verifiers with the same Keys may share one.
+	Cache *SigningKeyCache
 
-	signingKeys map[string]*signingKey // by credential
 	buffer      []byte
 	parameters  http1.Headers
 	signedNames []string
@@ -198,8 +200,9 @@ func (v *Verifier) verifyV4(request *Request, fields *signatureV4, now time.Time
 		return Identity{}, malformed.Withf("credential scope is %q, expected %s/REGION/s3/aws4_request",
 			scope, fields.timestamp[:8])
 	}
-	key, isCached := v.signingKeys[fields.credential]
-	if isCached = isCached && key.owner.GetCurrent() == key.owner; !isCached {
+	key := v.Cache.find(fields.credential)
+	isCached := key != nil
+	if !isCached {
 		owner := v.Keys.FindKey(keyID)
 		if owner == nil {
 			return Identity{}, ErrInvalidAccessKeyID
@@ -221,10 +224,7 @@ func (v *Verifier) verifyV4(request *Request, fields *signatureV4, now time.Time
 		}
 	}
 	if !isCached {
-		if v.signingKeys == nil || len(v.signingKeys) == maxCachedSigningKeys {
-			v.signingKeys = map[string]*signingKey{}
-		}
-		v.signingKeys[strings.Clone(fields.credential)] = key
+		v.Cache.add(fields.credential, key)
 	}
 	request.hoistParameters()
 	return Identity{key.owner, key, fields.payloadHash, fields.timestamp, scope, fields.signature}, nil

@@ -48,9 +48,10 @@ func New(config Config) *Server {
 		requestShares:  auth.NewShares(config.Keys), connectionShares: auth.NewShares(config.Keys),
 	}
 	s.pages.pages, s.pages.freeBytes = map[pageKey]*encodedPage{}, config.PageCacheBytes
+	signingKeys := new(s3api.SigningKeyCache)
 	s.calls.New = func() any {
 		shard := &s.shards[s.nextShard.Add(1)%statisticsShardCount]
-		return &call{server: s, statistics: shard, verifier: s3api.Verifier{Keys: config.Keys}}
+		return &call{server: s, statistics: shard, verifier: s3api.Verifier{Keys: config.Keys, Cache: signingKeys}}
 	}
 	s.http = http1.Server{
 		NewHandler:     s.newHandler,
