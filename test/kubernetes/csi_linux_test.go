@@ -87,14 +87,23 @@ func (f *fixture) testKilledWriterKeepsThePreviousVersion(t *testing.T) {
 	f.dialStore(t).Put("killed/checkpoint", "previous")
 	n := startNode(t, f.flags, hostPIDFlags)
 	request := n.newRequest("killed", map[string]string{"path": "s3://sample/killed/"})
-	n.publish(request)
-	p := n.startPod(request)
-	// tee has written one line to the file once it has printed the next.
-	p.expectOutput(`mkfifo "$DATA.in" "$DATA.out" && { tee "$DATA/checkpoint" <"$DATA.in" >"$DATA.out" & } && exec 3>"$DATA.in" 4<"$DATA.out"`, "")
-	p.expectOutput(`for line in first second; do echo $line >&3; read -r echoed <&4; done; echo "$echoed"`, "second")
-	killContainer(p.shell)
-	n.unpublish(request)
-	f.dialStore(t).ExpectContent("killed/checkpoint", "previous")
+	// The writer is a child of the pod's first process, and then that process. Its input comes from outside the pod, because it would
+	// otherwise end before the kill, and tee would close the file by itself.
+	for _, writer := range []string{"tee", "exec tee"} {
+		n.publish(request)
+		p := n.startPod(request)
+		p.expectOutput(`printf '\0'; `+writer+` "$DATA/checkpoint"`, "")
+		// tee has written one line to the file once it has printed the next.
+		for _, line := range []string{"first\n", "second\n"} {
+			must.Get(fmt.Fprint(p.input, line))
+			if echoed, err := p.output.ReadString('\n'); echoed != line {
+				t.Fatalf("%s printed %q (%v), expected %q", writer, echoed, err, line)
+			}
+		}
+		killContainer(p.shell)
+		n.unpublish(request)
+		f.dialStore(t).ExpectContent("killed/checkpoint", "previous")
+	}
 }
 
 func (f *fixture) testWritesNeedTheHostsPIDNamespace(t *testing.T) {
