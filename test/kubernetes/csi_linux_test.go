@@ -129,7 +129,7 @@ func (f *fixture) testDeadMountStaysUntilItIsReplaced(t *testing.T) {
 	n.publish(request)
 	p := n.startPod(request)
 	killMountProcess := func() {
-		clustertest.RequireNoError(t, syscall.Kill(listChildren(n.mounter)[0], syscall.SIGKILL))
+		killChildren(n.mounter)
 		storetest.WaitUntil(t, "the process has ended", func() bool { return len(listChildren(n.mounter)) == 0 })
 	}
 	stopMounter := func() {

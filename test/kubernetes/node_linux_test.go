@@ -57,8 +57,8 @@ func startNode(t *testing.T, clusterFlags []string, mounterFlags uintptr) *node 
 	clustertest.RequireNoError(t, syscall.Mount(n.getPath("pods"), n.getPath("pods"), "", syscall.MS_BIND, ""))
 	clustertest.RequireNoError(t, syscall.Mount("", n.getPath("pods"), "", syscall.MS_SHARED, ""))
 	t.Cleanup(func() {
-		if t.Failed() {
-			t.Logf("the node's log:\n%s", n.readLog())
+		if log := n.readLog(); t.Failed() || strings.Contains(log, "DATA RACE") || strings.Contains(log, "panic: ") {
+			t.Errorf("the node's log:\n%s", log)
 		}
 		clustertest.RequireNoError(t, syscall.Unmount(n.getPath("pods"), syscall.MNT_DETACH))
 		clustertest.RequireNoError(t, os.RemoveAll(n.directory))
@@ -116,15 +116,19 @@ func listChildren(command *exec.Cmd) (children []int) {
 	return children
 }
 
+func killChildren(command *exec.Cmd) {
+	for _, child := range listChildren(command) {
+		_ = syscall.Kill(child, syscall.SIGKILL) // That of a refused request can have exited.
+	}
+}
+
 // killContainer ends every process of a container, as its runtime does. The end of a PID namespace is one step.
 func killContainer(command *exec.Cmd) {
 	if command.ProcessState != nil {
 		return
 	}
 	if command.SysProcAttr.Cloneflags&syscall.CLONE_NEWPID == 0 {
-		for _, child := range listChildren(command) {
-			_ = syscall.Kill(child, syscall.SIGKILL)
-		}
+		killChildren(command)
 	}
 	_ = command.Process.Kill()
 	_ = command.Wait()
