@@ -66,6 +66,24 @@ page now counts 4 units, or 32 outside the read loop.
 A combined request has its callers' strictness in its key. Making it strict if any caller is would also be safe, but would
 make the others wait for the store, and fail with it.
 
+## One page for thousands of clients
+
+On [300 workers](many-machines.md), 3,000 clients that listed one cold directory read 8 pages each in 30 s. Each page left one worker 3,000 times, which is 200 MB and
+took that network 4 s. The next page's owner needed a slice from the same worker, so no client got ahead. A page was never relayed: it became hot only after all its requests had arrived, and the next page had another hash.
+
+Now a listing is hot as a whole, a worker classifies it when it replies, and it withholds a page of 8 KiB or more from a client that can ask a relay.
+The first 500 or so requests that a worker answers at once still get their page. Each client returns to the owners after 5 s.
+
+Measured with 11 workers whose links were limited to 30 MB/s, and 800 clients, alternately on a loaded machine:
+
+| | Slowest first page | Million entries/s |
+|---|---|---|
+| Before | 6.7, 3.8, 2.7 s | 1.7, 1.8, 1.4 |
+| After | 1.4, 2.3, 2.3 s | 1.8, 1.9, 1.2 |
+
+So the rate did not change in a ring of that size, where the clients drift apart by themselves. The gain at 300 workers is not measured.
+The first two parts without the withholding had no effect beyond the noise. Several earlier trials were void, because the generator had run out of descriptors.
+
 ## Left open
 
 The detector reports one key per worker. A table whose many partitions are each under 100 listings a second, and lie in

@@ -100,6 +100,7 @@ const (
 	flagNeedsStorageClasses flags = 1 << iota
 	flagIsInternalListing
 	flagIsStrictListing
+	flagAcceptsRelay
 )
 
 // The flags of responses. The low bits hold a LoadLevel.
@@ -109,6 +110,7 @@ const (
 	flagNeedsBulkClass flags = 8
 	flagWasFetched     flags = 16
 	flagIsShared       flags = 32
+	flagIsWithheld     flags = 64
 )
 
 func (f flags) has(flag flags) bool { return f&flag != 0 }
@@ -277,7 +279,7 @@ func appendListRequest(buffer []byte, request *object.ListRequest) []byte {
 		buffer = appendString(buffer, text)
 	}
 	bits := setIf(request.NeedsStorageClasses, flagNeedsStorageClasses) | setIf(request.IsInternal, flagIsInternalListing) |
-		setIf(request.Caller.IsStrict, flagIsStrictListing)
+		setIf(request.Caller.IsStrict, flagIsStrictListing) | setIf(request.AcceptsRelay, flagAcceptsRelay)
 	return append(appendInt(buffer, int64(request.MaxKeys)), byte(bits), byte(request.Routing))
 }
 
@@ -290,6 +292,7 @@ func decodeListRequest(payload []byte) (object.ListRequest, error) {
 	bits := d.readFlags()
 	request.NeedsStorageClasses, request.IsInternal = bits.has(flagNeedsStorageClasses), bits.has(flagIsInternalListing)
 	request.Caller.IsStrict, request.Routing = bits.has(flagIsStrictListing), object.ListRouting(d.readFlags())
+	request.AcceptsRelay = bits.has(flagAcceptsRelay)
 	if err := d.finish(); err != nil {
 		return request, err
 	}
@@ -300,8 +303,8 @@ func decodeListRequest(payload []byte) (object.ListRequest, error) {
 }
 
 // appendPageHead encodes the head of a page. Its entries are the data of the response.
-func appendPageHead(buffer []byte, page *object.ListPage, level LoadLevel) []byte {
-	return append(appendInt(append(buffer, byte(level)), int64(page.Count)), page.NextToken...)
+func appendPageHead(buffer []byte, page *object.ListPage, bits flags) []byte {
+	return append(appendInt(append(buffer, byte(bits)), int64(page.Count)), page.NextToken...)
 }
 
 func decodePage(head, data []byte) (ListResult, error) {
@@ -311,5 +314,5 @@ func decodePage(head, data []byte) (ListResult, error) {
 		return ListResult{}, d.readRedirect()
 	}
 	page := object.ListPage{Entries: data, Count: int(d.readInt()), NextToken: string(d.readBytes(len(d.data)))}
-	return ListResult{page, LoadLevel(bits & loadLevelMask)}, d.finish()
+	return ListResult{page, LoadLevel(bits & loadLevelMask), bits.has(flagIsWithheld)}, d.finish()
 }

@@ -67,10 +67,7 @@ func (d *hotPathDetector) recordLookup(path object.Path, request *rpc.Request) L
 
 // recordListing is recordLookup for a page.
 func (d *hotPathDetector) recordListing(listing *object.ListRequest, cost uint32, request *rpc.Request) LoadLevel {
-	return d.recordRequest(func() uint64 {
-		hash, _ := listing.Hash() // A malformed token fails the request.
-		return hash
-	}, cost, request)
+	return d.recordRequest(listing.HashListing, cost, request)
 }
 
 func (d *hotPathDetector) recordRequest(getHash func() uint64, cost uint32, request *rpc.Request) LoadLevel {
@@ -83,6 +80,10 @@ func (d *hotPathDetector) recordRequest(getHash func() uint64, cost uint32, requ
 		}
 		d.mutex.Unlock()
 	}
+	return d.getLevel(getHash, now)
+}
+
+func (d *hotPathDetector) getLevel(getHash func() uint64, now clock.Time) LoadLevel {
 	if classification := d.classification.Load(); classification != nil && now < classification.expiresAt &&
 		classification.hash == getHash() {
 		return classification.loadLevel

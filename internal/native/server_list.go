@@ -11,10 +11,15 @@ import (
 // maxSmallPageKeys keeps a page on the small connection class within MaxSmallSize, even with the longest keys.
 const maxSmallPageKeys = 100
 
+// minWithheldPageSize is the size from which sending a page costs its worker much more than a response without it.
+const minWithheldPageSize = 8 << 10
+
 // ListResult is a page with the load that its listing causes at the worker that has answered.
 type ListResult struct {
 	object.ListPage
 	LoadLevel LoadLevel
+	// IsWithheld means that the result has no page. It is true only for a request with AcceptsRelay.
+	IsWithheld bool
 }
 
 // List implements MetadataService.
@@ -54,15 +59,15 @@ func (h *handler) serveList(ctx context.Context, request *rpc.Request, reply *rp
 	if err != nil {
 		return err
 	}
-	level := NotHot
 	if !IsRelayed(ctx) {
-		level = h.hotPaths.recordListing(&listRequest, slowPageCost, request)
+		h.hotPaths.recordListing(&listRequest, slowPageCost, request)
 	}
 	page, err := h.getService(ctx, listRequest.Caller).List(ctx, listRequest)
 	if err != nil {
 		return setRedirectReply(reply, err)
 	}
-	setPageReply(reply, &listRequest, &page, level)
+	// The requests that arrived while this one waited can have made the listing hot.
+	setPageReply(reply, &listRequest, &page, h.hotPaths.getLevel(listRequest.HashListing, request.Now))
 	return nil
 }
 
@@ -77,8 +82,12 @@ func parseListRequest(request *rpc.Request) (object.ListRequest, error) {
 }
 
 func setPageReply(reply *rpc.Reply, request *object.ListRequest, page *object.ListPage, level LoadLevel) {
+	if request.AcceptsRelay && level != NotHot && len(page.Entries) >= minWithheldPageSize {
+		reply.Head = appendPageHead(reply.Head, &object.ListPage{}, flags(level)|flagIsWithheld)
+		return
+	}
 	if !request.NeedsStorageClasses {
 		page.Entries = page.Entries.RemoveStorageClasses()
 	}
-	reply.Head, reply.Data = appendPageHead(reply.Head, page, level), page.Entries
+	reply.Head, reply.Data = appendPageHead(reply.Head, page, flags(level)), page.Entries
 }

@@ -21,12 +21,18 @@ type ListRequest struct {
 	// IsInternal marks a worker's own listing, after which a client's listing is still the first.
 	IsInternal bool
 	Routing    ListRouting `cbor:"-"`
+	// AcceptsRelay lets a worker withhold a large page of a hot listing, which the caller then gets from a relay. Only a router sets it.
+	AcceptsRelay bool `cbor:"-"`
 	// Caller is ignored by a store.
 	Caller Caller `cbor:"-"`
 	// Known, if it is not nil, asks the store client for ListPage.Runs. It has the Entries and some Runs of an earlier listing
 	// with the same Prefix and Delimiter, or none. It makes the response cheaper to parse, and never changes its entries.
 	Known *ListPage `cbor:"-"`
 }
+
+// HashListing returns a hash that all pages of a listing share. Load is tracked by it, because clients that read one
+// page together go on to the next together.
+func (r *ListRequest) HashListing() uint64 { return r.GetQuery().HashSection("") }
 
 // ListPage is one page of a listing. Only an empty NextToken ends the listing: a page from a store can be short or empty.
 type ListPage struct {

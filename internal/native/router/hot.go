@@ -53,8 +53,8 @@ func (r *Router) selectRelay(hash uint64) *target {
 
 // needsRelay reports whether the local worker's combined request for hash should pass a relay. That of another worker's
 // call never does, so that two workers with different rings cannot wait for each other.
-func (r *Router) needsRelay(ctx context.Context, hot *hotSet, hash uint64) bool {
-	if !hot.contains(hash) || !native.IsAtFirstWorker(ctx) {
+func (r *Router) needsRelay(ctx context.Context, isHot bool, hash uint64) bool {
+	if !isHot || !native.IsAtFirstWorker(ctx) {
 		return false
 	}
 	routes := r.table.Load()
@@ -126,7 +126,7 @@ func (r *Router) RelayLookup(ctx context.Context, lookup native.Lookup) (result 
 	var shared *round[native.LookupResult]
 	// A round has no Reader, and only for a hot path may the owner miss one.
 	if (lookup.Reader.EndpointID == 0 || r.hotPaths.contains(hash)) && !r.IsOwner(lookup.Path) {
-		key := combinedLookup{lookup, r.needsRelay(ctx, &r.hotPaths, hash)}
+		key := combinedLookup{lookup, r.needsRelay(ctx, r.hotPaths.contains(hash), hash)}
 		key.Reader, key.Caller.KeyID = native.Reader{}, "" // A round is for many clients.
 		shared = r.lookupCombiner.share(ctx, r, key)
 	}
@@ -180,7 +180,8 @@ func (k combinedListing) send(r *Router) (object.ListPage, error) {
 // combineListing is RelayLookup for a page.
 func (r *Router) combineListing(ctx context.Context, hash uint64, request object.ListRequest) (object.ListPage, error) {
 	if r.getRemoteOwner(hash) != nil {
-		if shared := r.listingCombiner.share(ctx, r, combinedListing{request, hash, r.needsRelay(ctx, &r.hotListings, hash)}); shared != nil {
+		needsRelay := r.needsRelay(ctx, r.hotListings.contains(request.HashListing()), hash)
+		if shared := r.listingCombiner.share(ctx, r, combinedListing{request, hash, needsRelay}); shared != nil {
 			defer shared.Release()
 			return shared.result, nil
 		}

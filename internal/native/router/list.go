@@ -10,23 +10,31 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
+var errPageWithheld = errors.New("the page is hot and must be read at a relay")
+
 // List implements object.Reader. A page has at most native.MaxListKeys entries.
 func (r *Router) List(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
 	r.recordStart()
 	defer r.recordFinish()
 	r.applyCaller(&request.Caller)
+	request.AcceptsRelay = false // A worker's service gets the request of a client.
 	hash, err := request.Hash()
 	if err != nil {
 		return object.ListPage{}, err
 	}
-	isHot := r.hotListings.contains(hash)
+	isHot := r.hotListings.contains(request.HashListing())
 	if native.IsRelayed(ctx) || (isHot && r.local != nil) {
 		return r.combineListing(ctx, hash, request)
 	}
-	if isHot {
-		if page, ok := r.listAtRelay(ctx, hash, request); ok {
-			return page, nil
+	if !isHot {
+		request.AcceptsRelay = r.local == nil && r.shouldRelay(native.Hot)
+		if page, err := r.routePage(ctx, hash, request); !errors.Is(err, errPageWithheld) {
+			return page, err
 		}
+	}
+	request.AcceptsRelay = false
+	if page, ok := r.listAtRelay(ctx, hash, request); ok {
+		return page, nil
 	}
 	return r.routePage(ctx, hash, request)
 }
@@ -59,7 +67,10 @@ func (r *Router) routePage(ctx context.Context, hash uint64, request object.List
 		err = r.listAtOwner(ctx, &p)
 	}
 	if r.shouldRelay(p.result.LoadLevel) {
-		r.hotListings.add(hash)
+		r.hotListings.add(request.HashListing())
+	}
+	if err == nil && p.result.IsWithheld {
+		err = errPageWithheld
 	}
 	return p.result.ListPage, err
 }
