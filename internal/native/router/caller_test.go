@@ -47,7 +47,8 @@ func TestRelayedRequestsStayStrict(t *testing.T) {
 	storeObject(t, cluster, 1, 100)
 	routes, request := dialCluster(t, cluster, router.Config{}), object.ListRequest{Prefix: testPath, MaxKeys: 1}
 	listHash, _ := request.Hash()
-	for _, isStrict := range []bool{false, true} {
+	// The strict calls come first, because the hedge of another call can arrive after that call has returned.
+	for _, isStrict := range []bool{true, false} {
 		request.Caller.IsStrict = isStrict
 		getRelay := func(hash uint64) *native.Remote {
 			return routes.GetRemote(cluster.Workers[cluster.Ring().RankMembers(hash)[1]].Member.Address).NewRelayed()
@@ -55,8 +56,8 @@ func TestRelayedRequestsStayStrict(t *testing.T) {
 		_, statErr := getRelay(testPath.Hash()).Stat(t.Context(), native.StatRequest{Path: testPath, Caller: request.Caller})
 		_, listErr := getRelay(listHash).List(t.Context(), request)
 		check(t, errors.Join(statErr, listErr))
-		if count := cachedCount.Load(); count != 2 {
-			t.Errorf("after the calls with IsStrict %t, the owners have had %d that were not strict, expected the first 2", isStrict, count)
+		if count := cachedCount.Load(); (isStrict && count != 0) || (!isStrict && count < 2) {
+			t.Errorf("after the calls with IsStrict %t, the owners have had %d that were not strict, expected none of the first 2 and both others", isStrict, count)
 		}
 	}
 }
