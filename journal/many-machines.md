@@ -9,3 +9,59 @@ One machine has no network links, and a killed worker's cores go to the survivor
 2. After the changes to recovery, routing and renewals, where does the time go with 300 workers, 2 billion files and 1.2 million operations/s?
    Does the ring recover from a zone's loss with a sound store? [The earlier run](where-the-time-goes.md) shows that 27 workers predict neither
    the recovery nor the round trip of 300, so this needs the full size.
+
+Both ran once, with 51b4ab8, on virtual machines with shared hosts. Their network is a userspace tunnel that uses their cores, and their processors differ by up to a factor of two.
+The two clusters took 13 and 229 core-hours.
+
+## Bytes
+
+Each worker and each client had a machine of four cores, in three zones. A worker had 512 MiB of memory. Each client ran `bench read-shuffled` with eight callers and its zone's name, for 20 s after 30 s of filling.
+Just before, the same clients read from plain TCP servers on their zone's workers for 8 s, over eight connections each. The bytes between zones are the kernel's counts for each socket.
+
+| Workers | Plain TCP, GB/s | ringcache | Share | From disk | Between zones | GB per worker CPU-second |
+|---|---|---|---|---|---|---|
+| 3 | 0.83 | 0.73 | 87% | 59% | 0.6% | 0.94 |
+| 6 | 2.50 | 1.93 | 77% | 56% | 0.2% | 1.04 |
+| 12 | 5.24 | 4.97 | 95% | 59% | 0.3% | 1.08 |
+
+- Four times the machines gave 6.8 times the bytes, because the first three were slow ones: plain TCP grew 6.3 times. The workers' machines were half idle, and a disk reads 1.0 to 1.6 GB/s.
+- **The dataset was a third of the intended size.** Each generator reads its own share of `--files`, so a zone held only its clients' files, and memory served two fifths.
+- **A model:** 24 clients read one cold file of 2 GiB in 13.5 to 17.6 s, which is 56% of the plain rate. The store sent it 1.05 times. The twelve workers sent 4.3 to 5.6 GB each.
+  8% of the bytes crossed zones, which is one copy for each other zone. What limited the rate was not traced.
+- **A zone's workers were stopped with SIGSTOP** under that load. The slowest read in the other zones took 2.1 s, and in that zone 1.9 s. No read failed.
+
+## The whole ring
+
+150 machines of six cores ran two workers and an emulator frontend each, 20 of five a store shard, and 79 of three a generator. The load was `bench peak` with 30,000 callers, 32 to a connection.
+The measurements are those of [the earlier table](where-the-time-goes.md#method). Four generators had not ended their run in time, so their reports are missing.
+No verified answer was wrong. `verify` checked 132,125 requests up to the zone's loss, with no violation or error.
+
+| | Cold start | Steady, 110 to 140 s | A tenth killed | A zone stopped |
+|---|---|---|---|---|
+| Took | 77 s to 90% of the records (98 s to load, earlier) | 950,000 operations/s (833,000) at 200 µs each (260) | Not recovered in 25 s | Not recovered in 43 s |
+| Limit, calculated as before | About 3 s | 1.2 million at about 30 µs | About 1 s | About 2.5 s |
+| The median generator's share of its rate | 4 to 9% for 20 s, 45% at 40 s, 70% at 80 s | 78 to 84% | 33%, then 53 to 71% | 5%, 16% after 10 s, 38% after 30 s |
+| The network's round trip: median, p99 | 4 ms, 82 ms | 20 ms, 106 ms | 10 ms, 101 ms | 4 ms, 76 ms |
+| Workers' machines: the workers computing | 27% | 13% | 18% | 24% |
+| The workers in the kernel | 13% | 8% | 9% | 8% |
+| Sending: the tunnel | 22% | 28% | 24% | 24% |
+| The emulator; taken by the host | 9%; 4% | 5%; 3% | 5%; 2% | 8%; 2% |
+| Idle | 26% | 42% | 42% | 33% |
+| Peer messages/s, the most frequent | 300,000 revocations, 71,000 polls, 68,000 registrations | 80,000 polls, 79,000 recalls, 42,000 revocations | 132,000 recalls, 95,000 revocations | 83,000 recalls, 99,000 revocations, 52,000 fetches |
+| Failed operations | 66 | 0 | 1 | 1,191 |
+| The tail | At 60 s the workers had 3.2 (p10), 3.9 and 5.2 million (most) of 6.7 million records | Generators had 55% (p10) to 100% (p90) | | Records fell from 6.8 to 5.2 million a worker, of 10 million needed |
+
+There is no latency figure: the generators never caught up with their backlog. The ten failures that the merged report quotes are `SlowDown` from admission.
+
+**The cost of a recovery is for each pair of a view and an owner, not for each page.** All pages were listed within 20 s. But 47,500 views and 300 owners make 14 million partitions of about 140 entries,
+and the ring installed 95,000 a second, on machines with idle time. A zone's loss must extend 9 million, at 59,000 a second. Meanwhile stats took the slow path, the rate fell, and views were replaced.
+With 48 workers a partition is six times as large, which hid this.
+
+**The steady rate is again limited by the test network.** The wrong guess was that smaller generators with a third of the load each would relieve it. A machine's tunnel carries about 40,000 packets a second,
+and an operation took 3.4 at its generator, probably because a connection with one request a second acknowledges each response by itself. A next run should use one client for each generator, so that requests carry the acknowledgements.
+
+- The silent zone was removed after 5.5 s, and the killed tenth after 0.8 to 1.8 s. By then the ring had removed workers that were only late.
+- The tenth's 30 workers needed 9 to 13 s to rejoin. Eight rolling restarts cost about 5% of the rate, and came with over 20 epochs. A nearly stopped machine cost 8% for ten seconds.
+- About ten workers were out of the ring for slowness at any time. Hosts took up to 47% of a machine's CPU time. The fullest worker usually held 1,000 to 2,600 callers, against a median of 30.
+- **3,000 clients listed a cold directory of 5 million entries.** Each had its first page within 0.83 s, and none had an error. But they read only 8 pages in 30 s: [hot-paths](hot-paths.md#one-page-for-thousands-of-clients).
+  The LISTs per page are unknown, because `verify` ran beside it.
