@@ -32,7 +32,8 @@ worker:
     requests: {cpu: "4", memory: 16Gi}
     limits: {memory: 16Gi}
   disks:
-    # Each disk is a volume claim. The first is also --data-dir, and holds uploads in progress.
+    # Each disk is a volume claim. The first is also --data-dir, and holds uploads in progress. Before a change of count, size
+    # or storageClass, run: kubectl delete statefulset --cascade=orphan -l app.kubernetes.io/instance=RELEASE
     count: 1
     size: 500Gi
     # --disk-limit, on each disk.
