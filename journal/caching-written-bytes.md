@@ -79,3 +79,6 @@ other bytes than the store had, under the copy's ETag. `TestCopyThatIgnoresItsSo
 
 No later request can show what a copy has read, so the HEAD is gone, which saves a store request per rename. The response itself is the proof, in one of two ways: the store enforces the condition, which the probe now
 tests for a copy and for a copied part, or the copy has the source's ETag. Computing the MD5 of the cached bytes would also prove it, but one worker would have to read the whole file before any block could be served.
+
+The trash had the same flaw in a narrower form. Its HEAD compares Last-Modified too, so the restore had to fall in the version's own second. On such a store, a copy of a new version that has another ETag is now
+made again 7 s later, when no write can bring that fingerprint back (`TestUnconditionalCopyOfANewVersionIsRepeated`).

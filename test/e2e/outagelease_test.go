@@ -8,10 +8,15 @@ import (
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/timeouts"
+	"github.com/loxbridge/ringcache/internal/tools/localcluster"
+	"github.com/loxbridge/ringcache/internal/worker/nodehost"
 )
 
 func TestOutageLease(t *testing.T) {
 	f := startPolicyFixture(t, "--outage-lease=10m")
+	control := f.direct
+	control.Bucket = localcluster.ControlBucket
+	control.ExpectContent(nodehost.OutageLeaseName, "10m0s")
 	const fileCount = 12
 	f.run("policy", "set", f.formatURL("data/"), "--immutable")
 	for index := range fileCount {

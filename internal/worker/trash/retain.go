@@ -19,6 +19,8 @@ const (
 	defaultMaxWait = 20 * time.Second
 	// maxReuseAge is how long after its end a copy still serves a repeated request.
 	maxReuseAge = 10 * time.Minute
+	// A write that follows another has its Last-Modified for recurrencePeriod at most. recurrenceDelay adds the skew of Date.
+	recurrencePeriod, recurrenceDelay = 2 * time.Second, 7 * time.Second
 	// recentCopyCount is the least number of ended copies that are remembered.
 	recentCopyCount = 4096
 )
@@ -180,6 +182,13 @@ func (t *Trash) copyVersion(ctx context.Context, task *copyTask) error {
 		}
 	}
 	etag, err := t.sendCopy(ctx, task)
+	// While a write can still give the source its fingerprint again, the HEAD below proves nothing about an unconditional copy.
+	mayRecur := t.config.Capabilities.IgnoresSourceConditions && task.Version.IsModifiedWithin(recurrencePeriod, task.Version.Date)
+	if err == nil && etag != task.Version.ETag && mayRecur {
+		if err = clock.Sleep(ctx, recurrenceDelay); err == nil {
+			etag, err = t.sendCopy(ctx, task)
+		}
+	}
 	isRejected := errors.Is(err, object.ErrPreconditionFailed) || errors.Is(err, object.ErrNotFound) ||
 		errors.Is(err, object.ErrSourceChanged) || errors.Is(err, object.ErrInvalidRange)
 	isUnverified := err == nil && etag != task.Version.ETag

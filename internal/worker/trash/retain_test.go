@@ -17,6 +17,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/system/recentmap"
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
@@ -175,6 +176,24 @@ func TestCopyUnderAnIgnoredSourceConditionDoesNotCount(t *testing.T) {
 		}
 		next.ServeHTTP(response, request)
 	})
+	f.putAndDelete(testPath, "first")
+	f.expectCopies("deleted:first")
+}
+
+// The source has the same fingerprint before the first copy and after it, and other bytes while the store reads it.
+func TestUnconditionalCopyOfANewVersionIsRepeated(t *testing.T) {
+	longtest.Require(t)
+	var f *fixture
+	var wasCopied atomic.Bool
+	f = newFixtureWithProxy(t, func(response http.ResponseWriter, request *http.Request, next http.Handler) {
+		if request.Header.Get("X-Amz-Copy-Source") == "" || wasCopied.Swap(true) {
+			next.ServeHTTP(response, request)
+			return
+		}
+		etag := f.putDirectly(object.Path(request.URL.Path[1:]), "other")
+		_, _ = io.WriteString(response, "<CopyObjectResult><ETag>"+etag.String()+"</ETag></CopyObjectResult>")
+	})
+	f.config.Capabilities.IgnoresSourceConditions = true
 	f.putAndDelete(testPath, "first")
 	f.expectCopies("deleted:first")
 }
