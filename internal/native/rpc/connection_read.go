@@ -34,9 +34,7 @@ func (c *connection) readFrame(reader *frameReader) error {
 	case err != nil:
 	case frame == header{frameType: frameHeartbeat}:
 	case frame == header{frameType: framePong}:
-		c.mutex.Lock()
-		c.isAwaitingPong = false
-		c.flushAndUnlock(false)
+		c.endPacingWait()
 	case frame == header{frameType: frameContinue, callID: frame.callID}:
 		c.continueStream(frame.callID)
 	case frame.frameType >= frameResponse && frame.frameType <= frameOverloaded && frame.dataSize <= MaxResponseSize:
@@ -57,6 +55,9 @@ func (c *connection) readResponse(reader *frameReader, frame header) error {
 		return reader.discard(int(frame.dataSize))
 	}
 	call.Head = append(call.Head[:0], head...)
+	if frame.dataSize > maxCopiedDataSize {
+		c.endPacingWait()
+	}
 	call.allocateData(int(frame.dataSize))
 	c.isReceiving.Store(true)
 	err = reader.readFull(call.Data)

@@ -39,6 +39,14 @@ func (c *connection) tryWriteLocked() {
 	}
 }
 
+// endPacingWait follows a pong, or the start of a large response. The server would otherwise be idle while the client
+// receives the rest of those, and a system call is small beside them.
+func (c *connection) endPacingWait() {
+	c.mutex.Lock()
+	c.isAwaitingPong = false
+	c.flushAndUnlock(false)
+}
+
 func (o *outbox) hasSendableFrames() bool { return len(o.queued) > 0 && !o.isAwaitingPong }
 
 // flushAndUnlock starts a write if none is in progress. A caller that is alone writes itself, which saves a goroutine
