@@ -92,15 +92,13 @@ type frameReader struct {
 	buffer          []byte
 	start, end      int
 	processBuffered func() bool
-	// followsLargeData keeps reads into the buffer short, because the next frame's data is probably worth a read of its own too.
-	followsLargeData bool
 }
 
 func (r *frameReader) getBuffered() []byte { return r.buffer[r.start:r.end] }
 
 // reserve moves the buffered bytes to the front of a buffer of at least size bytes, and returns the free space.
 func (r *frameReader) reserve(size int) []byte {
-	buffered, readEnd := r.getBuffered(), max(size, r.end-r.start+initialReadBufferSize)
+	buffered := r.getBuffered()
 	if r.end == len(r.buffer) {
 		size = max(size, initialReadBufferSize, min(2*len(r.buffer), r.maxBufferSize))
 	}
@@ -108,9 +106,6 @@ func (r *frameReader) reserve(size int) []byte {
 		r.buffer = make([]byte, size)
 	}
 	r.start, r.end = 0, copy(r.buffer, buffered)
-	if r.followsLargeData {
-		return r.buffer[r.end:min(readEnd, len(r.buffer))]
-	}
 	return r.buffer[r.end:]
 }
 
@@ -177,7 +172,7 @@ func (r *frameReader) Read(destination []byte) (int, error) {
 
 // readFull fills destination. A small one goes through the buffer, so that the same read fetches the next frames.
 func (r *frameReader) readFull(destination []byte) error {
-	if r.followsLargeData = len(destination) > r.maxBufferSize/8; r.followsLargeData {
+	if len(destination) > r.maxBufferSize/8 {
 		_, err := io.ReadFull(r, destination)
 		return err
 	}
