@@ -24,7 +24,17 @@ FIFO would hit 15% in shuffled epochs over twice the quota (`eviction-policy.md`
 it faster would age every other team's blocks. So a quota has a window and a CLOCK hand over its segments, driven by its own rejected bytes. A disk's hand also reads the hits in memory, which
 reach the disk only when the clock ticks. Those epochs hit 44%.
 
-**Wrong guess.** With the hand at a quarter of the miss rate, a dataset that had been evicted still hit 36% in its tenth pass: the hand needs two laps. It now runs at half, and passes an idle segment for free. The seventh pass hits 97%.
+Shuffled blocks hid two flaws that whole files showed. These are the store's MiB in the second and third pass over 18 files of 100 MiB, with a quota of 900 MiB on three workers:
+
+| Policy | MiB |
+|---|---|
+| No quota, in a tier of that size | 1,014, 1,033 |
+| The hand evicts any segment without hits | 1,351, 1,319 |
+| It evicts only after misses of 2.5 quotas without a hit | 1,195, 1,336 |
+| **Also, the window counts writes in progress, and yields an eighth early** | **1,029, 1,068; again 1,014, 976** |
+
+The first pass had cleared the hits, so the hand ran through the cached files just before their turn. And a window that was exactly full took turns with the main part, and replaced it bit by bit.
+A dataset that returns after its eviction hits 99% in its eighth pass.
 
 A block that was fetched ahead and evicted unread paused read-ahead for the whole worker, so one small quota would have slowed every team. The pause is now per quota.
 
@@ -35,10 +45,10 @@ Three workers with 300 MiB of disk and 256 MiB of memory each, on three shared c
 | Step | Result |
 |---|---|
 | Two datasets of 215 MiB, one reserved, then a scan of 2,700 MiB | The reserved one keeps 100%, the other 1.3% |
-| Three passes over 600 MiB under a quota of 300 MiB | 290, 294 and 282 MiB cached; 600, 498 and 415 MiB fetched; the unreserved neighbor keeps 100% |
-| The same under 60 MiB | 57 MiB cached; 694, 592 and 635 MiB fetched |
+| Three passes over 600 MiB under a quota of 300 MiB | 294 MiB cached; 601, 392 and 420 MiB fetched; the unreserved neighbor keeps 100% |
+| The same under 60 MiB | 57 MiB cached; 657, 600 and 616 MiB fetched |
 
-The later passes under 300 MiB took 5 to 6 s against 1.7 s cold, probably because a window of 32 MiB a worker is smaller than the read-ahead, which then pauses. A quota's window does not grow as the tier's does.
+The later passes under 300 MiB took 2.8 s against 1.8 s cold, probably because the window is smaller than the read-ahead, which then pauses. A quota's window does not grow as the tier's does.
 
 ## The pin grant
 

@@ -154,6 +154,29 @@ func TestQuotaBoundsBothTiersAndSparesOthers(t *testing.T) {
 	})
 }
 
+func TestQuotaKeepsAFixedPartOfShuffledShards(t *testing.T) {
+	const shardCount, blocksPerShard = 16, 32
+	f := &capacityFixture{t, openCache(t, Config{MemoryLimit: 100 * capacityUnit}), 64 * kibibyte, rand.New(rand.NewPCG(1, 2))}
+	f.setRules(newRule("team", 32, 0))
+	for epoch := range 5 {
+		hitCount := 0
+		for _, shard := range f.random.Perm(shardCount) {
+			for index := range blocksPerShard {
+				key, version := newKey("team", shard*blocksPerShard+index), newVersion(1, f.blockSize)
+				if readRangeAndVerify(t, f.Cache, key, version, 0, 64) {
+					hitCount++
+				} else {
+					f.Put(newBlock(key, version), AdmitByPolicy, nil)
+					readRangeAndVerify(t, f.Cache, key, version, 0, 64) // It was fetched ahead.
+				}
+			}
+		}
+		if hitRate := float64(hitCount) / (shardCount * blocksPerShard); epoch > 0 && hitRate < 0.38 {
+			t.Errorf("epoch %d over twice the quota hits %.2f, expected at least 0.38", epoch, hitRate)
+		}
+	}
+}
+
 func TestQuotaAppliesToPresentBlocksAndPins(t *testing.T) {
 	runCapacityTest(t, func(f *capacityFixture) {
 		if err := f.SetPinnedPrefixes(f.Context(), []object.Path{"bucket/team/pinned/"}); err != nil {

@@ -7,13 +7,15 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// At its quota, a prefix replaces only its own blocks, by the tier's policy in a form that needs no clock.
+// At its quota, a prefix replaces only its own blocks, by the tier's policy on a clock that counts its own missed bytes.
 //
 //  1. A block with no history replaces the oldest segment that has had few hits since it was last examined.
 //  2. Any other block only passes through the prefix's window, so that the cached part of a shuffled dataset stays in place.
-//  3. Such blocks have the segments examined too, sweepDivisor times more slowly, so that an idle dataset gives way.
+//  3. Such blocks also have the segments examined, and evict those that have long been idle, so that an old dataset gives way.
 const (
-	sweepDivisor = 2
+	// Rule 3 examines sweepRatio bytes for each rejected one. A segment is idle after misses of idlePercent of the quota,
+	// which exceeds two epochs of a dataset of twice the quota.
+	sweepRatio, idlePercent = 2, 250
 	// A segment is in use if 1/inUseDivisor of its bytes have had a hit.
 	inUseDivisor = 4
 	// The window has 1/quotaWindowDivisor of a quota. Large blocks get up to half, for minReadAheadWindow.
@@ -26,8 +28,9 @@ type quotaQueue struct {
 	// compactedLength is the number of segments after the last removal of evicted ones.
 	compactedLength int
 	// sweepCredit is the bytes that rule 3 may examine.
-	sweepCredit         int64
-	bytesSinceRejection int64
+	sweepCredit int64
+	// missedBytes is the clock, and rejectedAt its value at the last block for the window.
+	missedBytes, rejectedAt int64
 }
 
 func (q *quotaQueue) add(s *segment) {
@@ -36,16 +39,21 @@ func (q *quotaQueue) add(s *segment) {
 		q.main, q.window = slices.DeleteFunc(q.main, isEvicted), slices.DeleteFunc(q.window, isEvicted)
 		q.compactedLength = len(q.main) + len(q.window)
 	}
-	if s.stream == windowStream {
+	if s.quotaUsedAt = q.missedBytes; s.stream == windowStream {
 		q.window = append(q.window, s)
 	} else {
 		q.main = append(q.main, s)
 	}
 }
 
+// getWindowBytes includes the records that are being written, as the totals of an account do.
 func (q *quotaQueue) getWindowBytes() (byteCount int64) {
 	for _, s := range q.window {
-		byteCount += s.liveBytes.Load()
+		if s.writerCount.Load() > 0 {
+			byteCount += int64(s.length)
+		} else {
+			byteCount += s.liveBytes.Load()
+		}
 	}
 	return byteCount
 }
@@ -141,12 +149,16 @@ func (t *tier) admitForAccountLocked(id accountID, hash uint64, size int, admiss
 
 // sweep is rule 3.
 func (u *quotaUse) sweep() {
-	u.sweepCredit = min(u.sweepCredit+u.size/sweepDivisor, int64(u.segmentCapacity))
-	if len(u.main) > 0 && u.sweepCredit >= u.main[0].liveBytes.Load() {
-		s := u.main[0]
-		u.examineOldest(&u.main)
-		u.sweepCredit -= s.liveBytes.Load() // An idle segment costs nothing, so the next block examines another.
+	u.sweepCredit += sweepRatio * u.size
+	for tries := len(u.main); tries > 0 && len(u.main) > 0; tries-- {
+		liveBytes := u.main[0].liveBytes.Load()
+		if u.sweepCredit < liveBytes {
+			return
+		}
+		u.sweepCredit -= liveBytes
+		u.examineOldest(&u.main, u.plan.quotas[u.owner]/100*idlePercent)
 	}
+	u.sweepCredit = 0
 }
 
 // fitQuotaLocked evicts the blocks under the account's quota until size more bytes fit, and reports whether they do.
@@ -156,8 +168,8 @@ func (t *tier) fitQuotaLocked(id accountID, size int, selected stream) bool {
 		return true
 	}
 	q := use.quotaQueue
-	if q.bytesSinceRejection += use.size; selected == windowStream {
-		q.bytesSinceRejection = 0
+	if q.missedBytes += use.size; selected == windowStream {
+		q.rejectedAt = q.missedBytes
 	}
 	if selected == writtenStream {
 		return use.evictUnused()
@@ -165,15 +177,17 @@ func (t *tier) fitQuotaLocked(id accountID, size int, selected stream) bool {
 	// The first examination of a segment clears its hits, and the second evicts it or moves it.
 	mainTries, windowTries := 3*len(q.main), len(q.window)
 	for use.getExcess() > 0 {
-		isWindowIdle := q.bytesSinceRejection > use.plan.quotas[use.owner]/2
+		isWindowIdle := q.missedBytes-q.rejectedAt > use.plan.quotas[use.owner]/2
 		hasMain, hasWindow := mainTries > 0 && len(q.main) > 0, windowTries > 0 && len(q.window) > 0
+		// Without the margin, a window at its size would take turns with the main part, and replace all of that.
+		isWindowFull := q.getWindowBytes()+use.size > use.getWindowSize()/8*7
 		switch {
-		case hasWindow && (!hasMain || isWindowIdle || q.getWindowBytes()+use.size > use.getWindowSize()):
+		case hasWindow && (!hasMain || isWindowIdle || isWindowFull):
 			windowTries--
-			use.examineOldest(&q.window)
+			use.examineOldest(&q.window, 0)
 		case hasMain:
 			mainTries--
-			use.examineOldest(&q.main)
+			use.examineOldest(&q.main, 0)
 		default:
 			return false
 		}
@@ -191,14 +205,15 @@ func (u *quotaUse) evictUnused() bool {
 		if u.hasEntry(s, func(e entry) bool { return e.tick >= idleTick && (e.hitCount > 0 || s.stream != writtenStream) }) {
 			u.main = append(u.main[1:], s)
 		} else {
-			u.examineOldest(&u.main)
+			u.examineOldest(&u.main, 0)
 		}
 	}
 	return true
 }
 
-// examineOldest evicts the quota's entries from the first segment of queue, or moves that to the end if it is in use.
-func (u *quotaUse) examineOldest(queue *[]*segment) {
+// examineOldest evicts the quota's entries from the first segment of queue, or moves that to the end if it is in use
+// or has been within the last minIdleBytes.
+func (u *quotaUse) examineOldest(queue *[]*segment, minIdleBytes int64) {
 	s := (*queue)[0]
 	if *queue = (*queue)[1:]; s.isEvicted.Load() {
 		return
@@ -209,8 +224,13 @@ func (u *quotaUse) examineOldest(queue *[]*segment) {
 	}
 	u.history.resize(u.entryCount.Load(), u.limit.Load(), u.entryLimit.Load())
 	victims, victimBytes, keptBytes := u.selectVictims(s)
-	if keptBytes*inUseDivisor >= victimBytes+keptBytes && keptBytes > 0 && s.stream != windowStream {
-		*queue = append(*queue, s)
+	isInUse := keptBytes*inUseDivisor >= victimBytes+keptBytes && keptBytes > 0 && s.stream != windowStream
+	if !isInUse && minIdleBytes > 0 && u.missedBytes-s.quotaUsedAt < minIdleBytes {
+		*queue = append(*queue, s) // Its hits keep adding up.
+		return
+	}
+	if u.clearHits(s); isInUse {
+		*queue, s.quotaUsedAt = append(*queue, s), u.missedBytes
 		return
 	}
 	u.closeLocked(s)
@@ -226,7 +246,7 @@ func (u *quotaUse) examineOldest(queue *[]*segment) {
 	}
 }
 
-// selectVictims returns the unpinned entries of the quota in s that are neither in use nor reserved. It clears their hits.
+// selectVictims returns the unpinned entries of the quota in s that are neither in use nor reserved.
 func (u *quotaUse) selectVictims(s *segment) (victims []hashedEntry, victimBytes, keptBytes int64) {
 	for _, hash := range s.hashes {
 		e, ok := u.find(hash)
@@ -234,9 +254,10 @@ func (u *quotaUse) selectVictims(s *segment) (victims []hashedEntry, victimBytes
 		if !ok || e.slot != s.slot || e.isPinned || rule.quotaOwner != u.owner {
 			continue
 		}
-		hasHit := u.clearHits(hash)
-		if u.plan.upper != nil {
-			hasHit = u.plan.upper.clearHits(hash) || hasHit
+		hasHit := e.hitCount > 0
+		if !hasHit && u.plan.upper != nil { // Its hits reach the disk only when its clock ticks.
+			copied, _ := u.plan.upper.find(hash)
+			hasHit = copied.hitCount > 0
 		}
 		isOthersReserve := rule.reserveOwner != u.plan.byID[u.writer].reserveOwner && u.isReservedLocked(e.account, s.liveBytes.Load())
 		if isOthersReserve || (hasHit && s.stream != windowStream) {
@@ -248,12 +269,19 @@ func (u *quotaUse) selectVictims(s *segment) (victims []hashedEntry, victimBytes
 	return victims, victimBytes, keptBytes
 }
 
-func (t *tier) clearHits(hash uint64) (hasHit bool) {
-	t.updateEntry(hash, func(e *entry) bool {
-		hasHit, e.hitCount = e.hitCount > 0, 0
+// clearHits is for the quota's entries in s, and their copies in memory.
+func (u *quotaUse) clearHits(s *segment) {
+	clearEntry := func(e *entry) bool {
+		if u.plan.byID[e.account].quotaOwner == u.owner {
+			e.hitCount = 0
+		}
 		return true
-	})
-	return hasHit
+	}
+	for _, hash := range s.hashes {
+		if u.updateEntry(hash, clearEntry); u.plan.upper != nil {
+			u.plan.upper.updateEntry(hash, clearEntry)
+		}
+	}
 }
 
 // finishEvictionLocked follows the eviction of e from s. Under a quota the block leaves memory too, so that the quota

@@ -56,6 +56,8 @@ type segment struct {
 	length       int
 	chargedBytes int64
 	hashes       []uint64
+	// quotaUsedAt is the quotaQueue.missedBytes at which the segment was last found in use.
+	quotaUsedAt int64
 	// writtenElement is nil unless the segment is in tier.written.
 	writtenElement *list.Element
 }
