@@ -78,6 +78,10 @@ func TestNativeClientsOutlastTheirTemporaryKeys(t *testing.T) {
 		t.Errorf("got %v after %d exchanges, expected a renewed key", err, exchangeCount.Load())
 	}
 
+	if count := clustertest.GetMetric(t, cluster.Workers[1], "ringcache_key_requests_total", "team"); count == 0 {
+		t.Error("the metrics have no request under the role's ID")
+	}
+
 	command := clustertest.NewCommand(t, cluster, "ls", "s3://sample/team/")
 	command.Env = append(command.Env, "AWS_ACCESS_KEY_ID=", "AWS_ROLE_ARN=arn:aws:iam::000000000000:role/team",
 		"AWS_WEB_IDENTITY_TOKEN_FILE="+clustertest.WriteTemporaryFile(t, []byte(issuer.SignToken())))
