@@ -46,7 +46,7 @@ func (h *handler) tryServe(request *rpc.Request, reply *rpc.Reply) bool {
 		}
 		result, ok := lookup.tryOn(h.config.Cached, request.Now)
 		if !ok {
-			return lookup.MayRedirect && lookup.IsStat && !lookup.NeedsAttributes && h.tryStatInViews(request, &lookup, reply)
+			return lookup.acceptsRedirect() && h.tryStatInViews(request, &lookup, reply)
 		}
 		responseBits := flags(h.hotPaths.recordLookup(lookup.Path, request))
 		if bits.has(flagOnSmallClass) && len(result.Data.Bytes) > MaxSmallSize {
@@ -128,6 +128,8 @@ func (h *handler) serveRead(ctx context.Context, request *rpc.Request, reply *rp
 	case err != nil:
 	case IsRelayed(ctx):
 		result, err = h.config.Relay.RelayLookup(ctx, lookup)
+	case h.redirectStat(request, &lookup, reply):
+		return nil
 	default:
 		// A miss sends its data on the connection class of the request: asking again would count as a second use of the block.
 		result.ReadResult, err = lookup.CallOn(ctx, h.config.Service)

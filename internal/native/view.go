@@ -13,9 +13,10 @@ import (
 type ViewService interface {
 	// TryList answers a page in the read loop, as CachedService does a lookup.
 	TryList(request object.ListRequest, now clock.Time) (page object.ListPage, ok bool, err error)
-	// StatInViews returns the version of an existing path in place of its owner.
-	StatInViews(path object.Path, caller object.Caller) (object.Fingerprint, error)
-	// TryStatInViews is StatInViews in the read loop. With isOwner, ok is false unless this worker waits for the path's replica.
+	// StatInViews returns the version of an existing path in place of its owner. ok is false only with isOwner, unless this
+	// worker waits for the path's replica.
+	StatInViews(path object.Path, caller object.Caller, isOwner bool) (_ object.Fingerprint, ok bool, err error)
+	// TryStatInViews is StatInViews in the read loop. ok is also false while the worker is busy with its events.
 	TryStatInViews(path object.Path, caller object.Caller, isOwner bool, now clock.Time) (_ object.Fingerprint, ok bool, err error)
 }
 
@@ -47,7 +48,7 @@ func (h *handler) serveStatInViews(request *rpc.Request, reply *rpc.Reply) error
 	if h.config.Views == nil {
 		return setRedirectReply(reply, new(object.Redirect))
 	}
-	version, err := h.config.Views.StatInViews(lookup.Path, lookup.Caller)
+	version, _, err := h.config.Views.StatInViews(lookup.Path, lookup.Caller, false)
 	return setViewReply(reply, version, err)
 }
 
@@ -56,11 +57,24 @@ func (h *handler) tryStatInViews(request *rpc.Request, lookup *Lookup, reply *rp
 		return false
 	}
 	version, ok, err := h.config.Views.TryStatInViews(lookup.Path, lookup.Caller, lookup.MayRedirect, request.Now)
-	// Only the owner's own answers spread a hot path over relays.
-	if ok && lookup.MayRedirect && h.hotPaths.recordLookup(lookup.Path, request) != NotHot {
+	return ok && h.mayLeaveOwner(request, lookup) && setViewReply(reply, version, err) == nil
+}
+
+// redirectStat is tryStatInViews for an owner outside the read loop, where most stats arrive while partitions are installed.
+// A redirect costs a fraction of the calls by which the owner would ask the view server itself.
+func (h *handler) redirectStat(request *rpc.Request, lookup *Lookup, reply *rpc.Reply) bool {
+	if h.config.Views == nil || !lookup.acceptsRedirect() {
 		return false
 	}
-	return ok && setViewReply(reply, version, err) == nil
+	version, ok, err := h.config.Views.StatInViews(lookup.Path, lookup.Caller, true)
+	return ok && h.mayLeaveOwner(request, lookup) && setViewReply(reply, version, err) == nil
+}
+
+func (l *Lookup) acceptsRedirect() bool { return l.MayRedirect && l.IsStat && !l.NeedsAttributes }
+
+// mayLeaveOwner is false for a hot path at its owner, because only the owner's own answers spread it over relays.
+func (h *handler) mayLeaveOwner(request *rpc.Request, lookup *Lookup) bool {
+	return !lookup.MayRedirect || h.hotPaths.recordLookup(lookup.Path, request) == NotHot
 }
 
 func setViewReply(reply *rpc.Reply, version object.Fingerprint, err error) error {

@@ -29,6 +29,8 @@ type viewCluster struct {
 	isAwaitingReplica atomic.Bool
 	// callCount counts the calls that only a view may answer, and redirectCount the redirects of the page's owner.
 	callCount, redirectCount, answerCount atomic.Int32
+	// isBusy means that no read loop can use the views.
+	isBusy atomic.Bool
 }
 
 var testListing = object.ListRequest{Prefix: "test/", MaxKeys: 10}
@@ -64,21 +66,23 @@ func (v workerViews) TryList(request object.ListRequest, _ clock.Time) (page obj
 	return page, true, err
 }
 
-func (v workerViews) StatInViews(path object.Path, _ object.Caller) (object.Fingerprint, error) {
-	v.callCount.Add(1)
-	if err := v.findRedirect(); err != nil {
-		return object.Fingerprint{}, err
-	}
-	info, err := v.Store.Head(context.Background(), path)
-	return info.Fingerprint, err
-}
-
-func (v workerViews) TryStatInViews(path object.Path, caller object.Caller, isOwner bool, _ clock.Time) (_ object.Fingerprint, ok bool, err error) {
+func (v workerViews) StatInViews(path object.Path, _ object.Caller, isOwner bool) (_ object.Fingerprint, ok bool, err error) {
 	if isOwner && !v.isAwaitingReplica.Load() {
 		return object.Fingerprint{}, false, nil
 	}
-	version, err := v.StatInViews(path, caller)
-	return version, true, err
+	v.callCount.Add(1)
+	if err := v.findRedirect(); err != nil {
+		return object.Fingerprint{}, true, err
+	}
+	info, err := v.Store.Head(context.Background(), path)
+	return info.Fingerprint, true, err
+}
+
+func (v workerViews) TryStatInViews(path object.Path, caller object.Caller, isOwner bool, _ clock.Time) (_ object.Fingerprint, ok bool, err error) {
+	if v.isBusy.Load() {
+		return object.Fingerprint{}, false, nil
+	}
+	return v.StatInViews(path, caller, isOwner)
 }
 
 func startViewCluster(t *testing.T, configure ...func(*nativetest.Worker, *native.ServerConfig)) *viewCluster {
@@ -126,10 +130,11 @@ func TestListingsGoStraightToTheViewServer(t *testing.T) {
 }
 
 func TestStatFollowsTheRedirectOfAnOwnerWithoutItsReplica(t *testing.T) {
-	for _, isDirty := range []bool{false, true} {
-		c := startViewCluster(t)
+	for _, test := range []struct{ isDirty, isBusy bool }{{false, false}, {true, false}, {false, true}} {
+		c, isDirty := startViewCluster(t), test.isDirty
 		c.isAwaitingReplica.Store(true)
 		c.isDirty.Store(isDirty)
+		c.isBusy.Store(test.isBusy)
 		if version, err := c.routes.Stat(t.Context(), testPath); err != nil || version.Size != 100 {
 			t.Errorf("Stat returned %+v and %v, expected 100 bytes", version, err)
 		}

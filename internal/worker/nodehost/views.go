@@ -48,13 +48,10 @@ func (r *Runtime) List(ctx context.Context, request object.ListRequest) (page ob
 }
 
 // StatInViews implements native.ViewService.
-func (r *Runtime) StatInViews(path object.Path, caller object.Caller) (version object.Fingerprint, err error) {
-	redirect := new(object.Redirect) // The Runtime can be closed.
-	r.readNode(r.tryLockShared, func(now clock.Time) { version, redirect = r.node.Coherence.LookUpInViews(path, caller, now) })
-	if redirect != nil {
-		return version, redirect
-	}
-	return version, nil
+func (r *Runtime) StatInViews(path object.Path, caller object.Caller, isOwner bool) (version object.Fingerprint, ok bool, err error) {
+	ok, err = !isOwner, new(object.Redirect) // The Runtime can be closed.
+	r.readNode(r.tryLockShared, func(now clock.Time) { version, ok, err = r.statInViewsLocked(path, caller, isOwner, now) })
+	return version, ok, err
 }
 
 // TryStatInViews implements native.ViewService.
@@ -63,7 +60,11 @@ func (r *Runtime) TryStatInViews(path object.Path, caller object.Caller, isOwner
 		return version, false, nil
 	}
 	defer r.mutex.RUnlock()
-	if now = max(now, r.unlockedAt); isOwner && !r.node.Coherence.IsAwaitingReplica(path, now) {
+	return r.statInViewsLocked(path, caller, isOwner, max(now, r.unlockedAt))
+}
+
+func (r *Runtime) statInViewsLocked(path object.Path, caller object.Caller, isOwner bool, now clock.Time) (version object.Fingerprint, ok bool, err error) {
+	if isOwner && !r.node.Coherence.IsAwaitingReplica(path, now) {
 		return version, false, nil
 	}
 	version, redirect := r.node.Coherence.LookUpInViews(path, caller, now)
