@@ -37,19 +37,31 @@ func NewTransition(from, to *Ring) *Transition {
 // HasRemoval reports whether a member of both rings can have gained a hash.
 func (t *Transition) HasRemoval() bool { return len(t.to.Members)-len(t.Added) < len(t.indexes) }
 
-// GetOwnerIndex returns the owner in the second ring of a hash whose owner in the first is fromIndex.
-func (t *Transition) GetOwnerIndex(fromIndex int, hash uint64) int {
-	best := t.indexes[fromIndex]
-	if best < 0 {
-		return t.to.GetOwnerIndex(hash)
+// MoveOwnerIndexes replaces each of owners, which is the owner of that of hashes in the first ring, by the owner in the second.
+func (t *Transition) MoveOwnerIndexes(hashes []uint64, owners []uint32) {
+	const chunkSize = 256
+	var orphanHashes [chunkSize]uint64
+	var orphanIndexes, challengers, heirs [chunkSize]uint32
+	for start := 0; start < len(hashes); start += chunkSize {
+		chunk, orphanCount := hashes[start:min(start+chunkSize, len(hashes))], 0
+		if len(t.Added) > 0 {
+			t.added.FindOwnerIndexes(chunk, challengers[:])
+		}
+		for offset, hash := range chunk {
+			best := t.indexes[owners[start+offset]]
+			if best < 0 {
+				orphanHashes[orphanCount], orphanIndexes[orphanCount] = hash, uint32(start+offset)
+				orphanCount++
+			} else if len(t.Added) > 0 && t.computeMemberScore(hash, t.Added[challengers[offset]]) > t.computeMemberScore(hash, best) {
+				best = t.Added[challengers[offset]]
+			}
+			owners[start+offset] = uint32(best)
+		}
+		t.to.FindOwnerIndexes(orphanHashes[:orphanCount], heirs[:])
+		for orphan, index := range orphanIndexes[:orphanCount] {
+			owners[index] = heirs[orphan]
+		}
 	}
-	if len(t.Added) == 0 {
-		return best
-	}
-	if _, score := findBestScore(hash, t.added.seeds); score > t.computeMemberScore(hash, best) {
-		return t.Added[t.added.GetOwnerIndex(hash)]
-	}
-	return best
 }
 
 func (t *Transition) computeMemberScore(hash uint64, index int) uint64 {

@@ -29,10 +29,20 @@ func TestTransitionEqualsNewPlacement(t *testing.T) {
 				t.Fatalf("from %v to %v, Added is %v", from.Members, to.Members, transition.Added)
 			}
 		}
-		for range 20 {
-			hash := random.Uint64()
-			owner := transition.GetOwnerIndex(from.GetOwnerIndex(hash), hash)
-			if expected := to.GetOwnerIndex(hash); owner != expected {
+		hashes := make([]uint64, random.IntN(600))
+		for index := range hashes {
+			hashes[index] = random.Uint64()
+		}
+		owners := make([]uint32, len(hashes))
+		from.FindOwnerIndexes(hashes, owners)
+		for index, hash := range hashes {
+			if expected := from.GetOwnerIndex(hash); int(owners[index]) != expected {
+				t.Fatalf("in %v, a batch places hash %#x on %d, expected %d", from.Members, hash, owners[index], expected)
+			}
+		}
+		transition.MoveOwnerIndexes(hashes, owners)
+		for index, hash := range hashes {
+			if owner, expected := int(owners[index]), to.GetOwnerIndex(hash); owner != expected {
 				t.Fatalf("from %v to %v, hash %#x moves to %d, expected %d", from.Members, to.Members, hash, owner, expected)
 			}
 		}

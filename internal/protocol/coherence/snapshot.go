@@ -184,15 +184,25 @@ func (o ownerIndex) moveTo(placement *ring.Ring, s *snapshot) ownerIndex {
 		}
 	}
 	moved := newOwnerIndex(placement, hashes)
-	if o.ring == nil || len(hashes) <= len(placement.Members) {
-		for index, hash := range hashes {
-			moved.setOwner(index, placement.GetOwnerIndex(hash))
-		}
-		return moved
+	var transition *ring.Transition
+	if o.ring != nil && len(hashes) > len(placement.Members) {
+		transition = ring.NewTransition(o.ring, placement)
 	}
-	transition := ring.NewTransition(o.ring, placement)
-	for index, hash := range hashes {
-		moved.setOwner(index, transition.GetOwnerIndex(o.getOwner(index), hash))
+	var buffer [1024]uint32
+	for start := 0; start < len(hashes); start += len(buffer) {
+		chunk := hashes[start:min(start+len(buffer), len(hashes))]
+		owners := buffer[:len(chunk)]
+		if transition == nil {
+			placement.FindOwnerIndexes(chunk, owners)
+		} else {
+			for offset := range owners {
+				owners[offset] = uint32(o.getOwner(start + offset))
+			}
+			transition.MoveOwnerIndexes(chunk, owners)
+		}
+		for offset, owner := range owners {
+			moved.setOwner(start+offset, int(owner))
+		}
 	}
 	return moved
 }
