@@ -92,6 +92,7 @@ func (d *recoveryDriver) finishBatch(batch recovery.Batch, sentAt clock.Time) {
 		return
 	}
 	load := recovery.Load{RoundTrip: d.network.Now().Sub(sentAt), IdleCPUShare: d.host.GetIdleCPUShare(), OwnedEntryCount: d.sharer.estimateOwnedEntries()}
+	d.plan.ResizeWindow(load)
 	d.network.AfterFunc(d.plan.GetPause(batch, load), func() { d.releaseBatch(batch, sentAt) })
 }
 

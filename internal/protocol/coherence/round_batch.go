@@ -69,6 +69,8 @@ func (rr *roundRunner) batchRound(start func()) {
 	})
 }
 
+func (rr *roundRunner) hasWaitingBatch() bool { return len(rr.batch.starts) > 0 }
+
 // callRevoke is revokeMethod.Call, except that it adds a small opening to the batch that is starting.
 func (rr *roundRunner) callRevoke(target peer.Worker, request *revokeRequest, deadline clock.Time, done func(*revokeReply, error)) {
 	b := &rr.batch

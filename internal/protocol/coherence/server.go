@@ -40,8 +40,6 @@ type viewServer struct {
 	slowRoundCount int
 	// standbyStates has one for each range-sync view that is not closed.
 	standbyStates expiryQueue[*standbyState]
-	// queuedGrants starts with the one that is being computed.
-	queuedGrants []func()
 }
 
 func (vs *viewServer) initialize(e *Engine) {

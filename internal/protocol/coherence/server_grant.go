@@ -24,6 +24,9 @@ type grantSet struct {
 	budget int
 	// scannedCount estimates the entries that fill reads.
 	scannedCount int
+	// done sends the reply. followers are the sets that wait for the owner indexes of this one.
+	done      func()
+	followers []*grantSet
 }
 
 // grant is one owner's clean paths in one view, as of the event that has recorded it as a recipient.
@@ -59,41 +62,59 @@ func (set *grantSet) add(v *view, request *viewRequest, status *viewStatus, owne
 	}
 }
 
-// fillGrants adds the entries of set to their reply, and then calls done, which can be at once. Large sets are computed one
-// at a time, so that each finds the owner indexes that the previous one has moved.
+// fillGrants adds the entries of set to their reply, and then calls done, which can be at once.
 func (vs *viewServer) fillGrants(set *grantSet, done func()) {
-	finish := func() {
-		for _, g := range set.grants {
-			if v := g.view; v.snapshot == g.snapshot && g.owners.ring != nil {
-				addedBytes := ownerIndexEntryBytes * int64(len(g.owners.hashes)-len(v.owners.hashes))
-				v.owners, v.bytes, vs.viewBytes = g.owners, v.bytes+addedBytes, vs.viewBytes+addedBytes
-			}
-		}
-		done()
-	}
+	set.done = done
 	if set.scannedCount <= vs.config.PageSize {
 		set.fill()
-		finish()
+		vs.finishGrants(set)
 		return
 	}
-	vs.queuedGrants = append(vs.queuedGrants, func() {
-		vs.network.CountEvent("partition_computed")
-		for _, g := range set.grants {
-			if g.view.snapshot == g.snapshot {
-				g.owners = g.view.owners
-			}
+	vs.startGrants(set)
+}
+
+// startGrants computes set beside the events. Each turn at a busy processor takes long, so sets run at the same time, except
+// that one waits while another moves the owner index of one of its views.
+func (vs *viewServer) startGrants(set *grantSet) {
+	var moved []*view
+	for _, g := range set.grants {
+		v := g.view
+		if v.snapshot != g.snapshot {
+			continue
 		}
-		vs.host.Compute(set.fill, func() {
-			finish()
-			vs.queuedGrants[0], vs.queuedGrants = nil, vs.queuedGrants[1:]
-			if len(vs.queuedGrants) > 0 {
-				vs.queuedGrants[0]()
-			}
-		})
-	})
-	if len(vs.queuedGrants) == 1 {
-		vs.queuedGrants[0]()
+		if g.owners = v.owners; g.owners.ring == set.placement {
+			continue
+		}
+		if mover := v.ownerIndexMover; mover != nil {
+			mover.followers = append(mover.followers, set)
+			return
+		}
+		moved = append(moved, v)
 	}
+	for _, v := range moved {
+		v.ownerIndexMover = set
+	}
+	vs.network.CountEvent("partition_computed")
+	vs.host.Compute(set.fill, func() {
+		for _, v := range moved {
+			v.ownerIndexMover = nil
+		}
+		vs.finishGrants(set)
+		for _, follower := range set.followers {
+			vs.startGrants(follower)
+		}
+	})
+}
+
+// finishGrants keeps the owner indexes that set has moved.
+func (vs *viewServer) finishGrants(set *grantSet) {
+	for _, g := range set.grants {
+		if v := g.view; v.snapshot == g.snapshot && g.owners.ring != nil {
+			addedBytes := ownerIndexEntryBytes * int64(len(g.owners.hashes)-len(v.owners.hashes))
+			v.owners, v.bytes, vs.viewBytes = g.owners, v.bytes+addedBytes, vs.viewBytes+addedBytes
+		}
+	}
+	set.done()
 }
 
 // fill touches only set and its reply.
@@ -125,11 +146,10 @@ func (set *grantSet) fill() {
 // and then its rivals. The owner has the paths that it wins there.
 func (g *grant) fill(ownerIndex int, contest *ring.Ring, budget int) (size int) {
 	status := g.status
-	isHeld := func(index int) bool { return contest != nil && contest.GetOwnerIndex(g.owners.hashes[index]) == 0 }
 	if offer := g.request.Offer; offer != nil { // R24
 		digest := sha256.New()
 		for _, part := range g.extent.Subtract(offer.Missing) {
-			for _, index := range g.findEntries(ownerIndex, part, func(index int) bool { return !isHeld(index) }) {
+			for _, index := range g.findEntries(ownerIndex, part, contest, true) {
 				digest.Write(g.snapshot.getEntries(index, index+1))
 			}
 		}
@@ -142,7 +162,7 @@ func (g *grant) fill(ownerIndex int, contest *ring.Ring, budget int) (size int) 
 		if size+len(status.Entries) >= budget {
 			break
 		}
-		indexes := g.findEntries(ownerIndex, part, isHeld)
+		indexes := g.findEntries(ownerIndex, part, contest, false)
 		if count := g.snapshot.countEntries(); len(indexes) > 0 {
 			status.Entries = slices.Grow(status.Entries, len(g.snapshot.getEntries(0, count))/count*len(indexes)*9/8)
 		}
@@ -159,15 +179,28 @@ func (g *grant) fill(ownerIndex int, contest *ring.Ring, budget int) (size int) 
 	return size + len(status.Entries)
 }
 
-// findEntries returns the indexes of one owner's entries in part, except the omitted ones. In a large ring each entry is a
-// CPU cache miss, so it starts loading them together.
-func (g *grant) findEntries(ownerIndex int, part span.Span, isOmitted func(index int) bool) []int {
+// findEntries returns the indexes of one owner's entries in part: with isHeld those that it wins in contest, which can be nil,
+// and otherwise the others. In a large ring each entry is a CPU cache miss, so it starts loading them together.
+func (g *grant) findEntries(ownerIndex int, part span.Span, contest *ring.Ring, isHeld bool) []int {
+	if contest == nil && isHeld {
+		return nil
+	}
 	first, end := g.snapshot.findEntries(part)
 	indexes := g.owners.findEntries(ownerIndex, first, end)
-	for _, index := range indexes {
-		cpucache.Prefetch(unsafe.Pointer(&g.owners.hashes[index]), 8)
+	if contest != nil {
+		hashes, winners := make([]uint64, len(indexes)), make([]uint32, len(indexes))
+		for position, index := range indexes {
+			hashes[position] = g.owners.hashes[index]
+		}
+		contest.FindOwnerIndexes(hashes, winners)
+		selected := indexes[:0]
+		for position, index := range indexes {
+			if (winners[position] == 0) == isHeld {
+				selected = append(selected, index)
+			}
+		}
+		indexes = selected
 	}
-	indexes = slices.DeleteFunc(indexes, isOmitted)
 	for _, index := range indexes {
 		listed := g.snapshot.getEntries(index, index+1)
 		cpucache.Prefetch(unsafe.Pointer(&listed[0]), len(listed))

@@ -5,7 +5,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// This file is R20 for lookups. None of it changes any state.
+// This file is R20 for lookups. It runs beside other hits, and changes only a view's detourCount.
 
 // lookUpInViews returns the version of path that a view of this worker may serve in place of the owner, or a redirect.
 func (vs *viewServer) lookUpInViews(path object.Path, isStrict bool, now clock.Time) (object.Fingerprint, *object.Redirect) {
@@ -17,6 +17,7 @@ func (vs *viewServer) lookUpInViews(path object.Path, isStrict bool, now clock.T
 			continue
 		}
 		if found := v.snapshot.findVersion(path); found.Exists() { // R13
+			v.detourCount.Add(1)
 			return found.Fingerprint, nil
 		}
 	}

@@ -2,6 +2,7 @@ package coherence
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -16,6 +17,9 @@ import (
 // viewUsage is the state of a view that only the cost rule reads.
 type viewUsage struct {
 	missRate policy.MissRate
+	// detourCount is the lookups that the view has answered in place of their owners, and that missRate lacks. Concurrent hits
+	// write it.
+	detourCount *atomic.Int32
 	// listCost is the cost of one LIST.
 	listCost float64
 	// readAheadPages is as in OpenRequest.
@@ -45,6 +49,7 @@ type viewUsage struct {
 func (vs *viewServer) newViewUsage(request *OpenRequest) viewUsage {
 	return viewUsage{
 		missRate: policy.NewMissRate(&vs.timing, vs.network.Now()), listCost: cmp.Or(request.ListCost, policy.ListCost),
+		detourCount:    new(atomic.Int32),
 		readAheadPages: request.ReadAheadPages, isProven: !request.Kind.GetPolicy().IsSpeculative || request.IsReplacement,
 	}
 }
@@ -118,6 +123,7 @@ func (vs *viewServer) scheduleRefresh(v *view) {
 		if v.expiresAt != expiresAt {
 			return
 		}
+		vs.recordDetours(v)
 		now, estimate := vs.network.Now(), vs.host.GetEstimate(v.Prefix)
 		lead := vs.timing.GetRefreshLead(estimate.PageLatency, estimate.QueueDelay, vs.sharer.getPollInterval())
 		if vs.isBusy(v, now) {
@@ -135,6 +141,7 @@ func (vs *viewServer) scheduleRefresh(v *view) {
 		}
 		vs.network.AfterFunc(v.refreshAt.Sub(now), func() {
 			if v.expiresAt == expiresAt {
+				vs.recordDetours(v)
 				vs.refreshIfJustified(v)
 			}
 		})
@@ -176,6 +183,13 @@ func (vs *viewServer) recordUse(v *view, missCount float64) {
 	}
 	if now >= v.refreshAt {
 		vs.refreshIfJustified(v)
+	}
+}
+
+// recordDetours precedes the decisions on a refresh. A view whose partitions are still on their way has no other demand.
+func (vs *viewServer) recordDetours(v *view) {
+	if count := v.detourCount.Swap(0); count > 0 {
+		v.missRate.Record(float64(count), vs.network.Now())
 	}
 }
 

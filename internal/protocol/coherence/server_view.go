@@ -25,6 +25,8 @@ type view struct {
 	dirty      span.Set
 	revokers   []target
 	recipients []*recipientGroup
+	// ownerIndexMover is the grants that are computing the next value of owners, or nil.
+	ownerIndexMover *grantSet
 	// unconfirmed is the dirty markers that lack only their confirmation (R14).
 	unconfirmed span.Set
 	// update is the LIST or round in progress, or nil (R6).
@@ -121,7 +123,7 @@ func (vs *viewServer) openView(request *OpenRequest, priority scheduler.Priority
 				vs.runViewRound(v, r, next, span.Set{v.bounds})
 			}
 			vs.listView(v, func(next *snapshot, _ span.Set) {
-				if v.IsPrefetched {
+				if v.IsPrefetched || (v.getPolicy().IsSpeculative && u.clientCount == 0 && vs.rounds.hasWaitingBatch()) {
 					vs.rounds.batchRound(func() { startRound(next) })
 				} else {
 					startRound(next)

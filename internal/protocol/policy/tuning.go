@@ -93,7 +93,7 @@ const (
 	MarkerRetention = time.Hour
 	// MaxFlightCount bounds the paths that wait for the store.
 	MaxFlightCount = 1 << 16
-	// An owner fetches partitions of about PartitionWindow entries at a time. Each poll asks for about PartitionPollSize, which
+	// An owner fetches partitions of at least PartitionWindow entries at a time. Each poll asks for about PartitionPollSize, which
 	// one event installs. They follow each other without a pause while UnpacedIdleCPUShare of the processors is idle.
 	PartitionWindow, PartitionPollSize, UnpacedIdleCPUShare = 1 << 14, 1 << 12, 0.4
 	// OutdatedReplicaPercent is the part of a partition that must be missing after removals before polls fetch it. Extending a

@@ -56,7 +56,7 @@ func (p *Planner[Server]) QueueFetch(server Server, replicas iter.Seq[MissingRep
 
 // TakeNextFetch removes the server to fetch from now. ok is false if none is queued, or the window is full.
 func (p *Planner[Server]) TakeNextFetch() (server Server, ok bool) {
-	if len(p.queue) == 0 || p.usedWindow >= policy.PartitionWindow {
+	if len(p.queue) == 0 || p.usedWindow >= p.window {
 		return server, false
 	}
 	var zero Server
@@ -67,7 +67,7 @@ func (p *Planner[Server]) TakeNextFetch() (server Server, ok bool) {
 
 // CanFetchUnqueued reports whether a fetch can start without overtaking a queued one.
 func (p *Planner[Server]) CanFetchUnqueued() bool {
-	return len(p.queue) == 0 && p.usedWindow < policy.PartitionWindow
+	return len(p.queue) == 0 && p.usedWindow < p.window
 }
 
 // Batch is the partitions that one call fetches. The zero value is empty.
@@ -127,14 +127,22 @@ type Load struct {
 	OwnedEntryCount int
 }
 
+// ResizeWindow follows the reply to a batch. A pass over millions of entries would take hundreds of round trips, each as slow
+// as a busy server, so idle processors get a window of up to a minPassWindowCount-th of the pass. GetPause keeps the pace.
+func (p *Planner[Server]) ResizeWindow(load Load) {
+	const minPassWindowCount, maxWindowFactor = 16, 24
+	largest := min(load.OwnedEntryCount/minPassWindowCount, maxWindowFactor*policy.PartitionWindow)
+	p.window = max(int(float64(largest)*min(load.IdleCPUShare/policy.UnpacedIdleCPUShare, 1)), policy.PartitionWindow)
+}
+
 // GetPause returns the time from the reply to batch until ReleaseWindow. Without idle CPU time, a pass over all partitions
-// takes about as long as it takes the saved misses to repay it, and it speeds up until little is idle. The round trip stands
+// takes nearly a staleness, since the redirects that it saves repay it no sooner, and it speeds up until little is idle. The round trip stands
 // in for a limit that idle processors do not show, such as a quota.
 func (p *Planner[Server]) GetPause(batch Batch, load Load) time.Duration {
 	const maxHeldRatio, maxRoundTripCount, heldCost = 64, 16, 0.25 // An entry that a replica has already costs a quarter of a new one.
 	heldRatio := min(float64(batch.entryCount-batch.gainedCount)/float64(max(batch.gainedCount, 1)), maxHeldRatio)
-	windowTime := min(2*p.timing.Lead*policy.PartitionWindow/time.Duration(max(load.OwnedEntryCount, 1)), p.timing.Margin/8)
-	slowestPause := float64(windowTime) * (1 + heldCost*heldRatio)
+	windowTime := min(8*p.timing.Lead*policy.PartitionWindow/time.Duration(max(load.OwnedEntryCount, 1)), p.timing.Margin/2)
+	slowestPause := float64(windowTime) * (float64(p.window) / policy.PartitionWindow) * (1 + heldCost*heldRatio)
 	busyPause := slowestPause*max(1-load.IdleCPUShare/policy.UnpacedIdleCPUShare, 0) - float64(load.RoundTrip)
 	return time.Duration(max(busyPause, min(float64(load.RoundTrip)*min(heldRatio, maxRoundTripCount), slowestPause)))
 }

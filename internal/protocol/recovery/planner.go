@@ -30,13 +30,13 @@ type Planner[Server comparable] struct {
 	// queue has the servers whose partitions wait for the window, in order, and isQueued has exactly those.
 	queue    []Server
 	isQueued map[Server]bool
-	// usedWindow is the cost of the batches that are running or pausing. None starts from policy.PartitionWindow on.
-	usedWindow int
+	// usedWindow is the cost of the batches that are running or pausing. None starts from window on.
+	usedWindow, window int
 }
 
 // NewPlanner returns a Planner without work.
 func NewPlanner[Server comparable](timing policy.Timing) *Planner[Server] {
-	return &Planner[Server]{timing: timing, isQueued: map[Server]bool{}}
+	return &Planner[Server]{timing: timing, isQueued: map[Server]bool{}, window: policy.PartitionWindow}
 }
 
 // Transition is one effect of an adopted epoch on this worker. An epoch can have both, as a skipped one does.

@@ -76,7 +76,7 @@ func TestFetchesStartInOrderWithinTheWindow(t *testing.T) {
 
 func TestPauseGrowsWithCPUUseAndWithTheEntriesThatABatchDoesNotGain(t *testing.T) {
 	const roundTrip, ownedCount = 10 * time.Millisecond, 200 * policy.PartitionWindow
-	slowestCycle := 2 * timing.Lead / 200
+	slowestCycle := 8 * timing.Lead / 200
 	for _, test := range []struct {
 		missingPercent int
 		idleShare      float64
@@ -155,5 +155,29 @@ func TestSubrangesAreJoinedOnlyWhileManyWait(t *testing.T) {
 	factors = append(factors, planner.SelectJoinFactor(10, 0))
 	if expected := []int{1, 1, maxJoinFactor, maxJoinFactor, 1}; !slices.Equal(factors, expected) {
 		t.Errorf("the factors are %v, expected %v", factors, expected)
+	}
+}
+
+func TestIdleProcessorsWidenTheWindowOfALongPassButNotItsPace(t *testing.T) {
+	const longPassCount = 320 * policy.PartitionWindow
+	batch := newFullBatch(100)
+	for _, test := range []struct {
+		load           Load
+		expectedFactor int
+	}{
+		{Load{0, 1, longPassCount}, 20}, {Load{0, policy.UnpacedIdleCPUShare / 2, longPassCount}, 10},
+		{Load{0, 0, longPassCount}, 1}, {Load{0, 1, 4 * policy.PartitionWindow}, 1},
+	} {
+		planner := NewPlanner[int](timing)
+		pause := planner.GetPause(batch, test.load)
+		planner.ResizeWindow(test.load)
+		for planner.CanFetchUnqueued() {
+			planner.AcquireWindow(batch)
+		}
+		factor, widePause := planner.GetStatus(Progress{}).ActiveEntryCount/policy.PartitionWindow, planner.GetPause(batch, test.load)
+		if factor != test.expectedFactor || (widePause/time.Duration(factor)-pause).Abs() > time.Microsecond {
+			t.Errorf("under %+v the window grows %d times and the pause from %v to %v, expected %d times each",
+				test.load, factor, pause, widePause, test.expectedFactor)
+		}
 	}
 }
