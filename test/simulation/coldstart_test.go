@@ -1,0 +1,49 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+func TestPeakMissesOfBusyWorkersWaitForTheirViews(t *testing.T) {
+	for name, busyCPUShare := range map[string]float64{"idle": 0, "busy": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := startColdPeakScript(t)
+			for _, w := range s.workers {
+				w.busyCPUShare = busyCPUShare
+			}
+			s.measureRequests("cold start", 10*time.Second)
+			postponedCount := s.branchCounts["miss_postponed"]
+			t.Logf("%d misses were postponed, and %d read the store", postponedCount, s.traffic.storeRequests[storeHead])
+			if (postponedCount > 0) != (busyCPUShare > 0) {
+				t.Errorf("%d misses were postponed, expected some only without idle processors", postponedCount)
+			}
+			s.expectHits("afterwards")
+		})
+	}
+}
+
+// Until its partitions have arrived, the stats of a view are redirected to its server, and no owner reports them.
+func TestPeakRedirectedStatsKeepTheirViewsRefreshed(t *testing.T) {
+	s := startPeakScript(t)
+	s.sentPercent = 0
+	answeredCount, keys := 0, s.files[:20*peakPageSize]
+	for range 8 {
+		s.wait(10 * time.Second)
+		answeredCount = 0
+		for _, k := range keys {
+			if slices.ContainsFunc(s.workers, func(w *worker) bool {
+				_, redirect := w.process.node.Coherence.LookUpInViews(k.path, object.Caller{}, w.clock.read(s.now))
+				return redirect == nil
+			}) {
+				answeredCount++
+			}
+		}
+	}
+	if answeredCount < len(keys)*9/10 {
+		t.Errorf("after 80 s, views answer %d of %d stats, expected nine tenths", answeredCount, len(keys))
+	}
+}
