@@ -22,6 +22,9 @@ func TestPeakMissesOfBusyWorkersWaitForTheirViews(t *testing.T) {
 				t.Errorf("%d misses were postponed, expected some only without idle processors", postponedCount)
 			}
 			s.expectHits("afterwards")
+			if count := s.measureRequests("before the first refresh", time.Second).messageCounts["poll"]; count > 0.1 {
+				t.Errorf("a request takes %.3f poll messages, expected at most 0.1, since no read-ahead waits for the proof of these views", count)
+			}
 		})
 	}
 }

@@ -128,8 +128,9 @@ func (s *sharer) pollServer(server *watchedServer, mayFetchPartitions bool) {
 			continue
 		}
 		isUsed := w.unreportedCount > 0 || (w.replica != nil && w.replica.isUsed.Load())
-		// Read-ahead waits for the proof of a new view. One that is only just worth its LISTs is never proven.
-		awaitsProof := !w.isProven && now.Sub(w.recordedAt) < s.timing.Staleness
+		// Read-ahead waits for the proof of a new view. One that is only just worth its LISTs is never proven, and the
+		// neighbors of a prefetched one are being listed anyway.
+		awaitsProof := !w.isProven && !w.IsPrefetched && now.Sub(w.recordedAt) < s.timing.Staleness
 		switch isReportDue := awaitsProof || now.Sub(w.usedAt) >= s.timing.Lead; {
 		case isUsed && isReportDue && !awaitsProof && now < min(server.relayedUntil, w.expiresAt):
 			relayedUses = relayedUses.appendUse(w.takeUse(now))

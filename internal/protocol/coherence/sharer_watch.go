@@ -54,7 +54,7 @@ func (s *sharer) recordWatch(info *ViewInfo) *watch {
 		if !ok {
 			return nil
 		}
-		w = &watch{registration: r, recordedAt: s.network.Now(), isProven: !info.getPolicy().IsSpeculative || info.IsPrefetched}
+		w = &watch{registration: r, recordedAt: s.network.Now(), isProven: !info.getPolicy().IsSpeculative}
 		s.watches[id] = w
 		s.addToPolls(info.Server, w)
 	case w.HasExtent || !info.HasExtent:
