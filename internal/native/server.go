@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/system/overload"
@@ -45,6 +46,8 @@ type ServerConfig struct {
 	// Overload, if it is not nil, refuses late stats and reads. It exempts the later blocks of a read, listings and
 	// mutations, whose refusal would waste work already done.
 	Overload *overload.Controller
+	// RefuseMiss, if it is not nil, returns the error of a stat or read that the worker has no capacity for, or nil. It must not block.
+	RefuseMiss func(path object.Path, caller object.Caller, now clock.Time) error
 	// Usage can be nil.
 	Usage *usage.Meter
 	rpc.Limits

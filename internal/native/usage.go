@@ -21,14 +21,14 @@ func countObjectBytes(method uint8, reply *rpc.Reply) int {
 	return 0
 }
 
-// TryServe answers hits. It leaves every error to Serve, which parses the request again.
+// TryServe answers hits, and refuses the misses of an excess. It leaves every other error to Serve, which parses the request again.
 func (h *handler) TryServe(request *rpc.Request, reply *rpc.Reply) bool {
 	request.Path = ""
 	isServed := h.tryServe(request, reply)
 	if isServed && request.Path != "" { // A batch has added each of its hits.
 		request.Usage.AddHit(methodNames[request.Method], request.Path, countObjectBytes(request.Method, reply))
 	}
-	return isServed
+	return isServed || h.tryRefuse(request, reply)
 }
 
 // recordCall counts a call of Serve that has returned err.

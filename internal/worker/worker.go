@@ -265,7 +265,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 	w.nativeServer = native.NewServer(native.ServerConfig{
 		Service: local, Cached: local, Copies: local, Views: w.runtime, Relay: w.router, Keys: config.Keys,
 		PeerSecret: dial.Secret, Cluster: identity, DirectoryID: w.self.DirectoryID, TLS: config.ServerTLS,
-		OnPeerMessage: w.runtime.HandleMessage, TryPeerMessage: w.runtime.TryHandleMessage,
+		RefuseMiss: w.runtime.RefuseMiss, OnPeerMessage: w.runtime.HandleMessage, TryPeerMessage: w.runtime.TryHandleMessage,
 		Overload: overloadController, Usage: w.usage, Logger: config.Logger,
 		Limits: rpc.Limits{MaxInFlight: w.budget.getMaxWaitingRequests(), MaxBufferedBytes: w.budget.total / 8},
 	})

@@ -75,6 +75,8 @@ type Reply struct {
 	// Data is sent without a copy if it is large. Owner, if it is not nil, is released afterwards.
 	Data  []byte
 	Owner interface{ Release() }
+	// Refusal, if Handler.TryServe sets it, is sent in place of a response.
+	Refusal error
 }
 
 func (r *Reply) release() {

@@ -254,6 +254,11 @@ func (c *serverConnection) serveRequest(frame header, content []byte) {
 		c.startCall(frame, head, bytes.Clone(payload), nil, 0)
 		return
 	}
+	if c.reply.Refusal != nil {
+		c.appendToBatch(header{frameType: frameError, callID: frame.callID}, appendError(c.reply.Head, c.reply.Refusal), nil)
+		c.reply.Refusal = nil
+		return
+	}
 	c.inlineCalls.Add(1)
 	c.hitCount++
 	c.appendToBatch(header{frameType: frameResponse, callID: frame.callID}, c.reply.Head, c.reply.Data)

@@ -9,6 +9,7 @@ package admission
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
@@ -57,6 +58,8 @@ type Config struct {
 // Controller admits the calls of one worker. It is safe for concurrent use.
 type Controller struct {
 	config Config
+	// hasExcess is true from overflowedAt until RefuseEarly finds that excessPeriod has passed.
+	hasExcess atomic.Bool
 
 	mutex sync.Mutex
 	limit slotLimit
@@ -71,6 +74,8 @@ type Controller struct {
 	peak    queuePeak
 	// shedAt is the latest time at which a call was shed for lack of capacity, here or after its start.
 	shedAt time.Time
+	// overflowedAt is the latest time at which a call was refused for Config.MaxWaiting.
+	overflowedAt time.Time
 	// shedBacklog is the number of waiting calls of busiestKey at shedAt.
 	shedBacklog  int
 	refusedCount int64
@@ -201,6 +206,8 @@ func (c *Controller) submitCall(caller object.Caller, kind Kind, path object.Pat
 		c.config.OnExcess(oldest.getKey().name, oldest.path)
 		c.refuseCall(oldest)
 		c.recordShed(now)
+		c.overflowedAt = now
+		c.hasExcess.Store(true)
 	}
 	return submitted
 }

@@ -1,0 +1,36 @@
+package native_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
+)
+
+func TestRefusedMissFailsAlone(t *testing.T) {
+	ctx := t.Context()
+	cluster := nativetest.Start(t, 1, func(_ *nativetest.Worker, config *native.ServerConfig) {
+		config.RefuseMiss = func(path object.Path, _ object.Caller, _ clock.Time) error {
+			if path == "test/admitted" {
+				return nil
+			}
+			return object.ErrThrottled
+		}
+	})
+	remote := connect(t, cluster, nativetest.Unrestricted)
+	for _, path := range []object.Path{"test/refused", "test/cached", "test/admitted"} {
+		check(t, getError(cluster.Store.Put(ctx, path, newBody("data"), object.PutOptions{})))
+		if path == "test/cached" {
+			check(t, cluster.CachePath(ctx, path))
+		}
+		_, err := remote.Stat(ctx, native.StatRequest{Path: path})
+		if path != "test/refused" {
+			check(t, err)
+		} else if !errors.Is(err, object.ErrThrottled) {
+			t.Errorf("the stat of %s returned %v, expected ErrThrottled", path, err)
+		}
+	}
+}
