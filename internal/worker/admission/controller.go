@@ -47,7 +47,8 @@ type Config struct {
 	MaxWaiting int
 	// OnExcess receives the access key and path of each such call. It must not call the Controller.
 	OnExcess func(accessKeyID string, path object.Path)
-	// IsRingSettled is false while calls can wait for a takeover or a lease. They must not be refused, so all are started.
+	// IsRingSettled is false while calls can wait for a takeover or a lease. They must not be refused, so all are started,
+	// unless the queue has just overflowed.
 	IsRingSettled func() bool
 	// GetStoreEstimate returns the store's latencies, and how long requests for path wait in the store scheduler.
 	GetStoreEstimate func(path object.Path) scheduler.Estimate
@@ -128,8 +129,10 @@ func (c *Controller) isOverloaded() bool {
 	return c.isLimiting(time.Now())
 }
 
+// isLimiting stays true in a takeover that follows an overflow. An overloaded worker's lease can lapse briefly, and starting its
+// whole queue then would delay the heartbeats that renew it.
 func (c *Controller) isLimiting(now time.Time) bool {
-	return c.hasLimit(now) && c.config.IsRingSettled()
+	return c.hasLimit(now) && (c.config.IsRingSettled() || now.Sub(c.overflowedAt) < excessPeriod)
 }
 
 func (c *Controller) hasLimit(now time.Time) bool {

@@ -36,3 +36,15 @@ func TestOnlyTheFlowsOfAnExcessAreRefusedEarly(t *testing.T) {
 		})
 	}
 }
+
+func TestLapseOfTheLeaseDoesNotStartTheQueueOfAnExcess(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		m.shedCall()
+		m.offerLoad(10*capacity, maxBurstDuration+time.Second, noTimeout, m.runEvents)
+		m.isInTakeover.Store(true)
+		m.offerLoad(capacity, time.Second, noTimeout, m.runEvents)
+		if count := m.queuedEventCount.Load(); count > 2*initialLimit {
+			t.Errorf("%d calls wait for the event loop, expected at most %d", count, 2*initialLimit)
+		}
+	})
+}
