@@ -65,3 +65,8 @@ and an operation took 3.4 at its generator, probably because a connection with o
 - About ten workers were out of the ring for slowness at any time. Hosts took up to 47% of a machine's CPU time. The fullest worker usually held 1,000 to 2,600 callers, against a median of 30.
 - **3,000 clients listed a cold directory of 5 million entries.** Each had its first page within 0.83 s, and none had an error. But they read only 8 pages in 30 s: [hot-paths](hot-paths.md#one-page-for-thousands-of-clients).
   The LISTs per page are unknown, because `verify` ran beside it.
+
+## The whole ring again
+
+The run above led to concurrent grants, a window of partitions that grows with idle CPU time, cheaper placement, first listings without a revocation, and new rules for slowness and premature removals.
+Each aims at a cost that 48 workers do not have. Do they shorten the cold start and the recoveries of 300, and does one client for each generator let this network carry the full rate?
