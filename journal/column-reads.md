@@ -47,7 +47,23 @@ and has its own parser, because any user can write a footer and the parser runs 
 Selections are kept by schema, so they carry over between partitions. Each column has a credit, which holds the waste for pruned row groups to a
 quarter of the reads. Readers that take one row group per file get no prefetch of other groups.
 
-## Not solved: the mount
+## The mount
 
-The kernel reads up to 8 MiB ahead of DuckDB's reads and around polars' page faults, and FUSE has no read-ahead setting per file. With
-`--direct-read-size 1MiB`, DuckDB fetched 98 and 109 MB, but its repeated query took 0.35 s instead of 0.16, and a mapping gains nothing. So that is not the default.
+The kernel reads up to 8 MiB ahead of DuckDB's reads and around polars' page faults, and FUSE has no read-ahead setting per file. Direct reads for every large file fixed DuckDB's bytes,
+but hurt small reads and ranks. So only a columnar file of over one block is opened for direct reads, and the mount watches how it is read. A reader of most of a file, in small calls or through a
+mapping gives the next 64 opens in that directory the page cache.
+
+The tables have half the files of those above. The three columns are 37 and 48 MB. Three alternating runs on three shared cores, through one worker:
+
+| DuckDB | Before | Now |
+|---|---|---|
+| Small: MB from the store | 198, 198, 182 | 47, 47, 48 |
+| Large | 264, 251, 262 | 51, 52, 51 |
+| Cold, seconds: small; large | 1.04 to 1.21; 0.67 to 0.89 | 0.71 to 0.83; 0.68 to 0.75 |
+| **Repeated, seconds** | 0.09 to 0.16; 0.07 to 0.09 | **0.14 to 0.21; 0.11 to 0.14** |
+
+A repeated query reads from the workers instead of the page cache, as it does over S3. Switching a file to the page cache after several queries would make that one query cold again, so it is not done.
+
+**A wrong guess.** I expected direct reads not to matter to a mapping. The kernel drops a file's pages at each `mmap` of a direct open, and a repeated polars query took 0.55 s instead of 0.13. That is why a page fault counts.
+
+**Not solved: polars** still fetches 5 times the bytes, since the kernel reads around each fault by the mount's one setting.

@@ -38,7 +38,7 @@ and refusals of what cannot be made safe. A model that had not written the chang
 | W11 | The rename of a dirty mapping | Fixed | `TestWritePath//rename-of-dirty-mapping` |
 | W12 | A read-only SQLite connection | Refused | `TestWritePath//reader-across-wal-checkpoint` |
 | W13 | `ENOENT` while the store is slow | Refused | `TestNamespace/misses-during-outage`, `/first-lookup-with-slow-store` |
-| W14 | A directory's time | Fixed for new entries; **open** for a deletion before the first `stat`, and for the order across the [sampling limit](mount-lookups.md), where a rotation now keeps a copy in the trash | `TestNamespace/directory-changed-elsewhere`, `TestKnownIssuesOfMount/deletion-before-first-stat` |
+| W14 | A directory's time | Fixed for new entries; **open** for a deletion before the first `stat`, and for the order across the [sampling limit](mount-lookups.md), where every rotation keeps a copy in the trash | `TestNamespace/directory-changed-elsewhere`, `TestKnownIssuesOfMount/deletion-before-first-stat` |
 | W15 | A resumed machine whose clocks stood still | [Assumption](assumptions.md) | |
 | W16 | A restored ring document | Fixed, within an [assumption](epoch-proof.md) | `TestScriptRemovedWorkersServeNoOldVersionAfterRestore` |
 | W17 | Keys under an object on MinIO | Same as the store | `TestClusterOnMinIO/KeyUnderObjectIsListedAsByTheStore` |

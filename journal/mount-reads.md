@@ -91,4 +91,57 @@ The kernel keeps an inode until the host is short of memory, and the mount kept 
 
 After 100,000, 200,000 and 300,000 files, the mount had 71, 72 and 73 MiB. An `O_PATH` descriptor of an evicted file gets `ESTALE`.
 
-**Directories still leave only when the kernel forgets them.** A working directory reaches the mount without a lookup, so its node cannot be rebuilt.
+### Directories
+
+A working directory reaches the mount without a lookup, so a directory's node cannot be rebuilt, and left only when the kernel forgot it.
+
+| Option | Verdict |
+|---|---|
+| Drop it like a file's | Rejected: a shell in an idle directory would get `ESTALE` for good. |
+| Find its path again in `/proc/PID/cwd` | Rejected: a caller in another PID namespace has no PID. |
+| Invalidate its entry | Rejected: that drops the pages of the files under it, and `getcwd` fails there. |
+| A compact record in memory | Rejected: a tenth of the size, but still unbounded. |
+| Move it to a bbolt file without a name in `--spool-dir` (taken) | Its pages are the kernel's to reclaim, and a FORGET removes the record. |
+
+Nodes in memory hide their records, and only a sweep writes, once per 4,096 directories. A transaction for each restore or FORGET would have been simpler, and writes several pages each time.
+
+| Lookups of 100,000, 200,000 and 300,000 directories (shared, one run) | Before | Now |
+|---|---|---|
+| Anonymous memory, MiB | 73, 132, 225 | 20, 23, 23 |
+| Seconds for each 100,000 | 24, 24, 23 | 19, 17, 23 |
+| Slowest lookup, ms | 30, 30, 26 | 42, 41, 52 |
+
+A sweep holds the table's lock, which probably is that tail. If `--spool-dir` cannot be written, the nodes stay in memory and the mount logs that.
+
+## Second round
+
+The idle machine was taken throughout, so all figures are from three shared cores at a load average of 45 to 120, with the builds alternating. Trust the counts.
+
+| | Before | Now |
+|---|---|---|
+| 100 cold files of 2.83 MB, four threads: store requests | 181, 180, 192 | 117, 114, 112 |
+| The same, files per second | 52, 57, 47 | 60, 58, 56 |
+| 200 creates: store requests | 613, 615, 613 | 457, 430, 432 |
+| The same, ms each | 65.3, 63.1, 63.2 | 64.7, 60.2, 61.2 |
+| The same, over a direct PUT of that run | 2.09, 2.06, 2.38 | 2.19, 2.07, 2.18 |
+
+**Files of up to 4 MiB** earn the credits for a first block too, and that lookup names 4 MiB as its range, so one GET finds the version and fetches all. It still returns after block 0. The rest of
+1.1 requests a file is each thread's first file. Giving columnar files that range made a cold polars query a quarter slower, so they keep one block.
+
+**After eight creates in a directory,** a lookup there is one strict listing of the name without a slash, which shows both the key and the keys under it. It never uses a cached answer, so any name
+that it finds ends the streak. So does a listing of over 60 ms, since a store on a file system reads the whole directory for it. The gain in time is within the noise of the direct PUT (26 to 31 ms).
+
+**Serving a request in the loop's own goroutine** was tried for OPEN, RELEASE and a READ whose block has arrived, whenever no other request waited. It was not kept. Medians of seven runs:
+
+| GB/s; the mount's CPU-seconds | As it is | In the loop | And polling 150 µs after a READ |
+|---|---|---|---|
+| 12,000 files of 100 KB | 0.53; 2.64 | 0.56; 2.54 | 0.51; 2.93 |
+| One 1 MiB reader without root | 0.98; 1.13 | 0.97; 1.14 | 0.84; 1.37 |
+
+Single runs ranged over ±25%, and idle cores can favor the polling, so an idle machine should decide this again.
+
+**Small files stay under half of the goal.** The reader used as much CPU time as the mount, and 60% of the mount's was in the kernel: the copy to the pages, the socket and the wake-ups. The scheduler was 7%. Direct reads
+save the reader its pages, but add a READ for the end of the file: no faster, and half the rate in a second epoch.
+
+**One 1 MiB reader without root** was limited by its own thread here, which took a CPU-second per GiB with the page cache and 0.35 with direct reads. A choice by what earlier opens did, as for [columns](column-reads.md), would help
+from the second file on, and would cost ranks their one copy and a second epoch its pages. It was not built.

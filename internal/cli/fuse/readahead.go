@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/loxbridge/ringcache/internal/clientrouter"
+	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -45,6 +46,14 @@ func hasLargeReadAhead(device uint64) bool {
 	return kibibyteCount<<10 >= blockSize
 }
 
+// getPrefetchedSize is lower for a columnar file, whose reader selects ranges unless it has only one block.
+func getPrefetchedSize(path object.Path) int64 {
+	if native.IsColumnar(path) {
+		return blockSize
+	}
+	return maxPrefetchedSize
+}
+
 // statWithFirstBlock is statFileContext for the thread callerID. If that has been reading the small files that it looks up, the
 // same request fetches the first block for the READ that is likely to follow. That request is the caller's own lookup, and the
 // history records a read only at the open.
@@ -56,7 +65,7 @@ func (f *fileSystem) statWithFirstBlock(ctx context.Context, path object.Path, c
 	readCtx, cancel := context.WithTimeout(ctx, min(firstBlockTimeout, f.Timeout/4))
 	defer cancel()
 	buffer := blockBuffers.Get().(*[blockSize]byte)
-	version, err := clientrouter.Get(f.Client).ReadFirstBlock(readCtx, path, buffer, maxPrefetchedSize)
+	version, err := clientrouter.Get(f.Client).ReadFirstBlock(readCtx, path, buffer, getPrefetchedSize(path))
 	if b := (&block{blockKey: key, version: version, buffer: buffer}); err == nil && version.Size > 0 && f.blocks.tryAdd(b) {
 		f.blocks.release(b, 0)
 	} else {
@@ -80,7 +89,7 @@ func (f *fileSystem) statWithFirstBlock(ctx context.Context, path object.Path, c
 
 // fillPages serves a READ of the thread callerID for the page cache. buffer ends within the version.
 func (f *fileSystem) fillPages(r *reader, callerID uint32, buffer []byte, offset int64) (gofuse.ReadResult, error) {
-	if offset == 0 && r.version.Size <= maxPrefetchedSize {
+	if offset == 0 && r.version.Size <= getPrefetchedSize(r.openedPath) {
 		f.readCredits.addReward(uint64(callerID))
 	}
 	for filledCount, deadline := 0, time.Now().Add(f.Timeout); ; {
