@@ -50,3 +50,15 @@ func TestPeakRedirectedStatsKeepTheirViewsRefreshed(t *testing.T) {
 		t.Errorf("after 80 s, views answer %d of %d stats, expected nine tenths", answeredCount, len(keys))
 	}
 }
+
+func TestPeakReplicasAreExtendedOnceATenthHasNotReturned(t *testing.T) {
+	s := startPeakScript(t)
+	s.crash(false, s.workers[:len(s.workers)/10]...)
+	s.measureRequests("a restart is likely", 25*time.Second)
+	s.sentPercent = 0
+	s.wait(10 * time.Second)
+	s.sentPercent = 100
+	if count := s.measureRequests("afterwards", time.Second).messageCounts["fetch"]; count > 0.005 {
+		t.Errorf("a request takes %.3f fetch messages, expected at most 0.005", count)
+	}
+}

@@ -53,7 +53,7 @@ func (s *sharer) initialize(e *Engine) {
 	s.endedWatches = newExpiryQueue(s.network, s.getRetention(), func(w *watch) bool { s.removeWatch(w); return true })
 	s.retired = retiredReplicas{
 		byBounds: map[span.Span]*retiredReplica{},
-		expiry:   newExpiryQueue(s.network, s.timing.Staleness/2, func(retired *retiredReplica) bool { s.discardRetiredReplica(retired); return true }),
+		expiry:   newExpiryQueue(s.network, s.timing.Staleness, func(retired *retiredReplica) bool { s.discardRetiredReplica(retired); return true }),
 	}
 	reportMethod.Handle(s.network, s.handleReport)
 	standbyMethod.Handle(s.network, s.handleStandby)

@@ -36,7 +36,8 @@ func (s *sharer) getMissingReplica(w *watch) (missing recovery.MissingReplica, o
 	missing = recovery.MissingReplica{MissingPercent: 100, IsPrefetched: w.isPrefetched, FetchableAt: w.partitionAt}
 	if r := w.replica; r != nil {
 		missing.MissingPercent, missing.LostPercent = r.epoch.missingPercent, r.epoch.lostPercent
-		if missing.LostPercent > 0 && s.recovery.isRestartLikely() {
+		missing.IsPermanent = missing.MissingPercent+missing.LostPercent > 0 && !s.recovery.isRestartLikely()
+		if !missing.IsPermanent {
 			missing.LostPercent = 0 // The fetch would also bring the paths of a member that is about to return.
 		}
 	}

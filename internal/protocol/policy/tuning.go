@@ -98,7 +98,8 @@ const (
 	PartitionWindow, PartitionPollSize, UnpacedIdleCPUShare = 1 << 14, 1 << 12, 0.4
 	// OutdatedReplicaPercent is the part of a partition that must be missing after removals before polls fetch it. Extending a
 	// replica takes a pass over the partition, so below that it is better left to the misses, which spread the work over time.
-	OutdatedReplicaPercent = 15
+	// PermanentlyOutdatedPercent replaces it once no restart is likely, since the misses take a call for each view and owner.
+	OutdatedReplicaPercent, PermanentlyOutdatedPercent = 15, 5
 	// LostReplicaPercent is the part of a replica that joiners must have taken before a poll frees it.
 	LostReplicaPercent = 8
 	// MinRelayedServerCount is the watched view servers from which relayed renewals take fewer messages than polls.

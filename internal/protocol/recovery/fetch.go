@@ -22,12 +22,18 @@ type MissingReplica struct {
 	MissingPercent, LostPercent int
 	// IsPrefetched means that so many owners use the view that the others should not wait for a miss.
 	IsPrefetched bool
+	// IsPermanent means that the members whose paths are missing are no longer expected to return.
+	IsPermanent bool
 	// FetchableAt is the earliest time of the next fetch.
 	FetchableAt clock.Time
 }
 
 func (r MissingReplica) isDue(now clock.Time) bool {
-	isOutdated := r.IsPrefetched && r.MissingPercent >= policy.OutdatedReplicaPercent
+	minPercent := policy.OutdatedReplicaPercent
+	if r.IsPermanent {
+		minPercent = policy.PermanentlyOutdatedPercent
+	}
+	isOutdated := r.IsPrefetched && r.MissingPercent >= minPercent
 	return now >= r.FetchableAt && (isOutdated || r.LostPercent >= policy.LostReplicaPercent)
 }
 

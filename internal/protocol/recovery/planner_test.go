@@ -23,11 +23,12 @@ func TestOnlyDueReplicasAreQueued(t *testing.T) {
 		replica       MissingReplica
 		expectedCount int
 	}{
-		"due":             {dueReplica, 1},
-		"left to misses":  {MissingReplica{EntryCount: 1000, MissingPercent: 100}, 0},
-		"nearly complete": {MissingReplica{EntryCount: 1000, MissingPercent: policy.OutdatedReplicaPercent - 1, IsPrefetched: true}, 0},
-		"partly lost":     {MissingReplica{EntryCount: 1000, LostPercent: policy.LostReplicaPercent}, 1},
-		"just fetched":    {MissingReplica{EntryCount: 1000, MissingPercent: 100, IsPrefetched: true, FetchableAt: startTime + 1}, 0},
+		"due":               {dueReplica, 1},
+		"left to misses":    {MissingReplica{EntryCount: 1000, MissingPercent: 100}, 0},
+		"nearly complete":   {MissingReplica{EntryCount: 1000, MissingPercent: policy.OutdatedReplicaPercent - 1, IsPrefetched: true}, 0},
+		"outdated for good": {MissingReplica{EntryCount: 1000, MissingPercent: policy.PermanentlyOutdatedPercent, IsPrefetched: true, IsPermanent: true}, 1},
+		"partly lost":       {MissingReplica{EntryCount: 1000, LostPercent: policy.LostReplicaPercent}, 1},
+		"just fetched":      {MissingReplica{EntryCount: 1000, MissingPercent: 100, IsPrefetched: true, FetchableAt: startTime + 1}, 0},
 	} {
 		planner := NewPlanner[int](timing)
 		for range 2 {

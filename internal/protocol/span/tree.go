@@ -59,7 +59,9 @@ func (n *Node[Value]) insert(added *Node[Value]) *Node[Value] {
 	side := n.getSide(added)
 	child := n.children[side].insert(added)
 	if child.priority <= n.priority {
-		return n.setChild(side, child)
+		// Unlike setChild, this does not load the other child, which is a CPU cache miss at each level.
+		n.children[side], n.maxEnd = child, max(n.maxEnd, added.span.End)
+		return n
 	}
 	return child.setChild(1-side, n.setChild(side, child.children[1-side]))
 }
