@@ -30,7 +30,7 @@ A caller whose miss is answered sends the next, so they take whatever CPU time i
 | **One pass over a page.** The first object is tokenized, and later ones are compared with its markup, so every store's extra elements are fast. Entries are encoded at once, instead of decoded three more times. | 0.31 to 0.13 ms a page in the microbenchmark; 0.22 to 0.14 with checksum elements |
 | **Misses wait for the LISTs,** up to 0.45 s, if their worker is saturated and is opening views, and dense views are opening under their prefix. The miss is sampled at once, and counts as latency-bound, because the wait hides demand from the cost rule. | 48 workers: 38,000 HEADs against 115,000, and the last LIST after 10 s against 12 |
 | **Partitions wait for the LISTs** on a worker without idle processors. Stats are redirected meanwhile. | The last LIST after 10 s against 13; at 72 workers, 12 to 13 s against over 15 |
-| **A slower pass without idle time:** 19 to 23 s instead of 6 | See the results |
+| **A slower pass without idle time:** 19 to 23 s instead of 6 | The rate after the last LIST: 100% against 70%, on different machines (below) |
 | **Garbage is bounded** by an eighth of a heap of metadata, in a burst too | Resident bytes per file at the end of the LISTs and half of the installation: 232 and 242 against 324. No difference in time. |
 | HEADs use the LISTs' transport | Not measured alone |
 | A replica has two segments, so an extension copies nothing, and the index grows toward its expected size | Copying was about a third of an extension's profile. Not timed alone. |
@@ -50,8 +50,32 @@ The records arrived at 60,000 to 95,000 a second and worker: one window of 16,38
 | Every used view was polled until it had proven itself, for a read-ahead that a dense range does not need | 100,000 poll messages a second; in the simulator, 1.15 per request | Prefetched views report through the relays: 0.003 per request |
 | Rendezvous hashing of every listed path | 13% of the cold profile, 10% of a zone's loss | AVX-512 for eight paths at a time: 315 to 81 ns a path with 300 members, and 50 to 4 with eight |
 | A round for each probe | 258,000 revocation messages a second | A probe joins a batch that is waiting anyway |
+| After a tenth's loss, each miss extended one partition with a call of its own | 12 million pairs of a view and an owner | Polls extend them once no restart is likely. In the simulator, 0.017 fetch messages per request became 0.000. |
 
 These were not run on 300 workers again by the time of writing.
+
+## Results
+
+One run each, on an idle 32-core machine whose processors waited 8 to 111 s for their host. The last LIST is the second after which they fell to the rate of the listings.
+**These runs still had the pass of 6 s.**
+
+| | 3cd9345 | New |
+|---|---|---|
+| 48 workers on 18 cores: the last LIST | 15 s | 10, 10, 10 s; 12 s in the machine's first use of its memory |
+| Seconds under 95% | 16 or more | 13 to 14, of which the last four or five were at 70% |
+| 72 workers on 22 cores: the last LIST | Not run | 12, 13 s |
+| A zone killed, 48 workers: seconds under 95%; slowest request | Not run | 4; 3.8 s, in the profiled run |
+| Most resident bytes per file, with all records installed | 355 on eight workers | 293; 272 to 286 on eight workers |
+
+With the slower pass, eight workers on three shared cores kept the full rate from their last LIST on, and through the ten seconds of installation.
+The default mix took 5.08 store requests per 1,000, beside 5.13 for 3cd9345. 150 clients listed a cold directory of 5 million entries with 1.11 LISTs a page and no error.
+
+## What stands in the way
+
+**The goal of 8 s is not met.** The first two seconds go to 23,000 misses, which are the samples, and to opening connections. The pages then take 1.5 ms each
+instead of 0.8, and no step is over a fifth: parsing 17%, the LIST with its signature 16%, peer messages 12%, and the scheduler 7%.
+The last second lists the gaps between the views. Each page is still copied twice before it is served, and a partition four more times.
+Each view still costs every member a revocation, a watch and a watermark, which was 12% of the profile of 300 workers.
 
 ## What failed, and wrong guesses
 
