@@ -45,9 +45,22 @@ One of 48 sent 157 before, and 7.2 relay and 9 to 12 poll messages after, from 3
 - My first script for a bulletin's age passed without the rule: the margin for clock drift was longer than the delay. It now holds the bulletin for over 2 s.
 - Idle links closed after two minutes, which the polls had prevented. They now stay open, so that a ring change does not start with a handshake for every pair.
 
+## Withdrawals
+
+At 300 workers the rate later measured 20.8, against the test's first limit of 12, because about 95 views were still merged or opened in the 50 s. Two thirds of the polls were
+for watches without a replica, and only asked whether the view still existed.
+
+| Change | Renewal messages per worker and second |
+|---|---|
+| Before | 20.8 |
+| A bulletin names the views that its server has withdrawn, by the same condition as a poll's reply (R11) | 14.4 |
+| And while bulletins arrive, a watch without a replica is polled only 60 s after its expiry | 10.8 |
+
+The views of listings are left to the polls. The limit is 12 at any size again. With later changes to the cold start, the rate was 9.7.
+
 ## What still grows
 
-- A new or withdrawn view costs each sharer a revocation, a recall and a few polls. Those are the other 9.5 messages at 300 workers, where 26 views were still opened in the 50 s.
+- A new or withdrawn view costs each sharer a revocation, a recall and a poll for its partition. Those polls are the other 3 messages at 300 workers.
 - A home asks each sharer of its directories twice a period: 0.2 messages a second at 30 workers, 1.2 at 300 and 1.8 at 1,000.
 - A replica under a long rule is renewed by a poll, once a period for each pair of workers.
 - The bytes of the bulletins, and the scan of the watches, are proportional to the views of the whole ring.

@@ -11,7 +11,7 @@ import (
 
 // This file is the two ends of a relayed renewal (R8): the view server's bulletin, and its use by a sharer.
 
-// bulletin has the views that one server has refreshed recently. It is the same for every sharer, so relays can copy it.
+// bulletin has the views that one server has refreshed or withdrawn recently. It is the same for every sharer, so relays can copy it.
 type bulletin struct {
 	_      struct{} `cbor:",toarray"`
 	Server ring.Incarnation
@@ -29,6 +29,7 @@ type bulletin struct {
 const (
 	renewalIsProven = 1 << iota
 	renewalIsPrefetched
+	renewalIsWithdrawn
 	renewalFlagCount = iota
 )
 
@@ -70,6 +71,14 @@ func (vs *viewServer) trimRefreshLog(now clock.Time) {
 	}
 }
 
+// logWithdrawal saves every sharer the poll by which it would learn that v is gone. The views of listings are left out,
+// because a walk has so many that they would displace the renewals.
+func (vs *viewServer) logWithdrawal(v *view) {
+	if !v.getPolicy().BelongsToListing {
+		vs.logRefresh(v)
+	}
+}
+
 func (vs *viewServer) logRefresh(v *view) {
 	now := vs.network.Now()
 	vs.trimRefreshLog(now)
@@ -90,7 +99,9 @@ func (vs *viewServer) buildBulletin() bulletin {
 			break
 		}
 		var life uint64
-		if v := vs.findView(refresh.sequence); vs.canServe(v, now) {
+		if v, ok := vs.views.Get(refresh.sequence); !ok { // R11
+			life = renewalIsWithdrawn
+		} else if vs.canServe(v, now) {
 			life = uint64(v.expiresAt.Sub(now).Milliseconds()) << renewalFlagCount
 			if v.isProven {
 				life |= renewalIsProven
@@ -142,7 +153,9 @@ func (s *sharer) applyBulletin(received *bulletin, createdAt clock.Time) {
 		}
 		server.renewalCount = number
 		expiresAt := createdAt.Add(time.Duration(life>>renewalFlagCount) * time.Millisecond) // R1
-		if w := s.watches[viewID{received.Server, sequence}]; w != nil && expiresAt > w.expiresAt && s.canRenewByRelay(w) {
+		if w := s.watches[viewID{received.Server, sequence}]; life&renewalIsWithdrawn != 0 {
+			s.closeWatch(w)
+		} else if w != nil && expiresAt > w.expiresAt && s.canRenewByRelay(w) {
 			s.network.CountEvent("renewal_relayed")
 			w.expiresAt, w.isProven, w.isPrefetched = expiresAt, life&renewalIsProven != 0, life&renewalIsPrefetched != 0
 			if r := w.replica; r != nil {

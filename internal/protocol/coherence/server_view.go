@@ -332,6 +332,7 @@ func (vs *viewServer) closeView(v *view, err error) {
 	v.node, v.snapshot, v.owners, v.expiresAt, v.missRate = nil, nil, ownerIndex{}, 0, policy.NewMissRate(&vs.timing, 0)
 	vs.waitForRecalls(v.extent, func(error) {
 		vs.views.Delete(v.Sequence)
+		vs.logWithdrawal(v)
 		v.registration.removeView(v)
 		vs.sharer.closeOwnWatch(&v.ViewInfo)
 		vs.releaseExtent(v)

@@ -82,6 +82,9 @@ func (s *sharer) getPollTime(w *watch, now clock.Time) clock.Time {
 	if now >= w.server.relayedUntil || !s.canRenewByRelay(w) {
 		return w.pollAt
 	}
+	if w.replica == nil && !w.getPolicy().BelongsToListing { // A bulletin also brings its withdrawal.
+		return max(w.pollAt, w.expiresAt.Add(s.timing.Retention))
+	}
 	step := clock.Time(s.timing.Margin / 2)
 	return max(w.pollAt, w.expiresAt.Add(-s.timing.Margin-s.timing.Margin/2)/step*step)
 }
