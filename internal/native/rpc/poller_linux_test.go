@@ -27,8 +27,8 @@ func TestClientThatReadsNothingDelaysNoOther(t *testing.T) {
 }
 
 func TestMessageThatMustWaitDelaysNoCall(t *testing.T) {
-	var isRefused atomic.Bool
-	isBlocked, resume := make(chan struct{}, 1), make(chan struct{})
+	var isRefused, isBlocked atomic.Bool
+	resume := make(chan struct{})
 	defer close(resume)
 	_, address := startServer(t, rpc.ServerConfig{
 		TryPeerMessage: func([]byte) bool {
@@ -37,7 +37,7 @@ func TestMessageThatMustWaitDelaysNoCall(t *testing.T) {
 		},
 		OnPeerMessage: func([]byte) {
 			if isRefused.Swap(false) {
-				isBlocked <- struct{}{}
+				isBlocked.Store(true)
 				<-resume
 			}
 		},
@@ -46,7 +46,7 @@ func TestMessageThatMustWaitDelaysNoCall(t *testing.T) {
 	defer messenger.Close()
 	waitUntil(t, "the poller has read a message", func() bool {
 		messenger.Send(address, 0, []byte("message"), true)
-		return len(isBlocked) > 0
+		return isBlocked.Load()
 	})
 	check(t, callMethod(t.Context(), newClient(t, address, user), methodEchoInline, []byte("call")))
 }
