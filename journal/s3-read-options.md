@@ -34,3 +34,8 @@ The store answers. My first plan passed that through, which breaks P2: a client 
 A hit has no store request to carry the header, and ListBuckets gives a canonical ID where the header has an account. So the store is asked, with a HeadBucket that has the header.
 Reads reuse an acceptance for 10 s, and one of them renews it after 5. A write asks each time, just before it. That is not atomic, but only the deletion of the bucket and its creation by another account fit between.
 On S3, a worker whose `s3:ListBucket` is limited to prefixes is denied HeadBucket, and such requests then fail.
+
+## Under load
+
+For 25 s, four boto3 readers asked for parts of one key while two writers replaced it 87 times, through the cache and directly, and a worker was killed. All 131 bodies matched the part of their ETag.
+Another 677 reads got the guard's 412 `ObjectChanged`, as ranges without `If-Match` do.

@@ -37,3 +37,12 @@ The table has the CPU time of one worker on one core of a shared machine, for 4 
 | Native read, 64 callers | 3.40, 3.65, 3.37 µs | 3.55, 4.16, 3.30 µs | 0 |
 | Stat in a batch of 64 | 433, 611, 528 ns | 551, 591, 558 ns | 0 |
 | Presigned S3 GET | 27.1, 30.0, 20.8 µs | 28.0, 23.4, 29.0 µs | 9 |
+
+Quotas and the S3 read options were measured in the same way, each against its parent commit. Neither changed the allocations.
+
+| Hit | Before quotas | After | Before the read options | After |
+|---|---|---|---|---|
+| Native read, 64 callers | 4.70, 5.46, 4.71 µs | 4.81, 5.18, 4.29 µs | 4.67, 3.74, 4.11 µs | 5.70, 4.16, 4.52 µs |
+| Presigned S3 GET | 27.4, 28.1, 30.5 µs | 27.8, 25.6, 31.3 µs | 28.9, 28.4, 26.5 µs | 30.7, 28.3, 26.9 µs |
+
+The read options change no code on the path of a native hit, so that difference shows the noise.
