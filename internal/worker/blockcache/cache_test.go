@@ -19,7 +19,7 @@ const (
 
 func openCache(t testing.TB, config Config) *Cache {
 	t.Helper()
-	config.Logger = slog.New(slog.DiscardHandler)
+	config.Logger = slog.Default().With("test", t.Name()) // A count of disk errors does not tell their cause.
 	if config.DiskLimit > 0 && config.Directories == nil {
 		config.Directories = []string{t.TempDir()}
 	}

@@ -36,6 +36,32 @@ func TestEvictErasesEvictedSegmentThatAReaderReferences(t *testing.T) {
 	expectErased(t, cache, "bucket/erased/")
 }
 
+// interceptedMedium calls beforeWrite for each record.
+type interceptedMedium struct {
+	medium
+	beforeWrite func(*segment)
+}
+
+func (m interceptedMedium) writeRecord(s *segment, offset int, stored content) error {
+	m.beforeWrite(s)
+	return m.medium.writeRecord(s, offset, stored)
+}
+
+func TestWriteToSegmentThatEvictHasDeletedIsNoDiskError(t *testing.T) {
+	cache := openCache(t, Config{MemoryLimit: withoutMemoryTier, DiskLimit: 32 * mebibyte})
+	d := cache.disks[0]
+	d.medium = interceptedMedium{d.medium, func(s *segment) {
+		d.mu.Lock()
+		d.evictLocked(s, nil)
+		d.mu.Unlock()
+		requireNoError(t, evictPrefix(t, cache, "bucket/other/"))
+	}}
+	putText(cache, newKey("written", 0), 1, 300)
+	if stats := cache.GetStats(); stats.DiskErrorCount > 0 || stats.Disk.BlockCount > 0 {
+		t.Errorf("stats = %+v, expected no error and no block", stats)
+	}
+}
+
 func TestEvictFailsUntilAFileCanBeDeleted(t *testing.T) {
 	cache := openCache(t, Config{MemoryLimit: withoutMemoryTier, DiskLimit: 32 * mebibyte})
 	putText(cache, newKey("erased", 0), 1, 300)

@@ -1,6 +1,8 @@
 package blockcache
 
 import (
+	"errors"
+	"io/fs"
 	"iter"
 	"slices"
 	"sync"
@@ -150,7 +152,9 @@ func (t *tier) put(hash uint64, stored content, admission Admission, isPinned bo
 		return err
 	}
 	defer s.Release()
-	if err := t.medium.writeRecord(s, offset, stored); err != nil {
+	err = t.medium.writeRecord(s, offset, stored)
+	// Evict deletes the files of an evicted segment without waiting for its writers. publish then drops the record.
+	if isErased := errors.Is(err, fs.ErrNotExist) && s.isEvicted.Load(); err != nil && !isErased {
 		s.hasUnlistedBytes.Store(true)
 		s.endWrite()
 		t.retire(s)
