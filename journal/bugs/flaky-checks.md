@@ -36,3 +36,24 @@ Tags are not compared, so another client's write of the same bytes and attribute
 The other calls that are repeated this way only read or are idempotent. A repeated purge does not list the entries that its first attempt deleted.
 
 The fault test of a crash after the store's write expected the unknown outcome. It now expects success, and the same content.
+
+## Found by repetition on loaded cores
+
+Test binaries ran with the tags of `.ci/run`, up to eight copies on three cores.
+
+| Test | Failures | Cause | Fix |
+|---|---|---|---|
+| `TestConcurrentUseReturnsOnlyCorrectBytes`, with `-race` | 7 of 35 | **Product.** An eviction for space takes a segment that has a writer, and `Evict` then deletes its files as strays. The writer counted and logged a disk error for a record that would have been dropped anyway. No byte was wrong. | That write is no error. `TestWriteToSegmentThatEvictHasDeletedIsNoDiskError` forces the order. The package's tests now print disk errors. |
+| `TestCommandsFailAtHungDisk/write` | Its one run | **Test.** It hung the disk by renaming the index and putting a FIFO in its place. The worker had started to keep that file open. | The test unlinks the index. Its assertions are the same. |
+| `TestRingQueryDoesNotWaitBehindCalls`, with `-race` | 5 of 5 on overloaded cores | **Test.** Its 14,436 held stats each have a hedge, which took 28 CPU seconds in the server's process. The server fell silent, and the calls started again. The leaked callers then failed the next test too. | The stats are strict, so they have no hedge, and start 128 at a time: 3 CPU seconds. That order alone did not help. The test still fails if the query waits for its turn. |
+
+By reading, MinIO, versitygw and the benchmark's peers got a port that a listener on port 0 had just released, which any other such listener can take. They now use a reserved block, as workers do.
+The check that a port is free could also leave it bound in a child that another test forked meanwhile. Neither was seen to fail.
+
+**`TestWrittenBytesMatchTheStoreUnderFaults` did not fail again** in 90 runs by itself, two at a time on three cores, nor in about ten runs beside other tests, some with `-race`. The cause of its one failure stays unknown.
+
+## The duration of the checks
+
+The last full run took 1,250 s. The simulator's tests took 226 s and, with the race detector, 191 s, on under five cores on average. No other load can fail them, so they now start first, beside the linter and the unit tests.
+The mount's tests had a serial path of 282 s, the fault suite of 259 s and the store tests of 224 s. Their longest tests now run in parallel, under the same limit on clusters.
+The step with the race detector is bound by its eight cluster slots (410 s). More slots would remove healthy workers more often, so that number is unchanged.

@@ -40,18 +40,23 @@ func TestBatchesShareOneLimitOnGoroutines(t *testing.T) {
 }
 
 func TestRingQueryDoesNotWaitBehindCalls(t *testing.T) {
-	const callsPerClass = 14336
+	const callsPerClass, stepSize = 14336, 128
 	cluster := nativetest.Start(t, 1)
 	routes := dialCluster(t, cluster, router.Config{})
+	storeObject(t, cluster, 1, 100)
+	strict := routes.ForCaller(object.Caller{IsStrict: true})
 	_, release := holdMethod(cluster.Workers[0], "Stat")
 	var callers errgroup.Group
-	for range callsPerClass + 100 {
+	for index := range callsPerClass + 100 {
 		callers.Go(func() error {
-			_, err := routes.StatBatch(t.Context(), []object.Path{testPath})
+			_, err := strict.Stat(t.Context(), testPath)
 			return err
 		})
+		// The server shares this process. A burst of callers, or a hedge for each, would delay its heartbeats.
+		if count := index + 1; count%stepSize == 0 {
+			waitUntil(t, "the worker holds every call", func() bool { return int(cluster.Workers[0].Server.GetStats().InFlight) >= count })
+		}
 	}
-	waitUntil(t, "the connection class is full", func() bool { return cluster.Workers[0].Server.GetStats().InFlight >= callsPerClass })
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	_, err := routes.GetRemote(cluster.Workers[0].Member.Address).GetRing(ctx)

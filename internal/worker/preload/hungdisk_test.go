@@ -1,6 +1,7 @@
 package preload_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -23,7 +24,9 @@ func blockIndexFiles(t *testing.T, worker *localcluster.Worker) (release func())
 		t.Fatalf("the index files are %q (%v), expected at least one", names, err)
 	}
 	for _, name := range names {
-		clustertest.RequireNoError(t, os.Rename(name, name+".saved"))
+		// The worker appends to an open index for as long as that has a name, so a rename would not do.
+		content, err := os.ReadFile(name)
+		clustertest.RequireNoError(t, errors.Join(err, os.WriteFile(name+".saved", content, 0o600), os.Remove(name)))
 		clustertest.RequireNoError(t, syscall.Mkfifo(name, 0o600))
 	}
 	return func() {
