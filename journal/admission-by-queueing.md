@@ -88,3 +88,37 @@ The scenario then passed on three cores, in its one run.
 Only its first 10 s, before any throttling, must have no failure. On three cores of a busy machine, that load exceeds the CPU: 1,000 requests failed before
 this change and 2,270 after it, in one run each. Neither had a wrong answer. On 12 idle cores that phase had no native failure in three runs of either build.
 Those runs are no pass: they were cut to 26 s, and their Python driver exited at its start, for a reason that I did not find.
+
+## Second reading
+
+**The CPU factor of 12 assumes that the calls cause the probe's delay.** From 33 ms on, the limit falls to its minimum whatever does: a recovery, a CPU quota or a busy host.
+Calls that wait for other workers then hold the 32 slots for 0.8 s each, so a worker starts 40 a second, and refuses the others after 18 s.
+A call that has waited 9 s now starts while under 256 run, if the queue is neither growing nor draining, the store has no queue and nothing was shed.
+In the model, 2,000 clients had 4,432 refusals in a minute, and have none. Starting every such call failed `TestNewCallsPassTheBacklogOfAnExcess`.
+
+The circuit breaker had no defect by reading. Its loop over the waiting requests is safe, since a rejection dispatches nothing.
+
+### A sustained excess without timeouts
+
+The earlier runs ended after 16 s. Longer ones show a collapse: a worker is removed, and the ring then serves almost nothing while 30,000 callers retry. Two changes followed:
+
+- **For 8 s after an overflow, the read loop refuses the misses of the busiest flows,** and keeps a backlog of one second.
+- **The limit stays in force if the lease lapses in that time.** In the model, a lapse started 7,270 calls at once.
+
+`bench overload --phases cpu`, three workers on one core of a machine with a load average of 50 to 120. The capacity itself ranged from 1,440 to 2,340 reads/s. A star marks a ring change.
+
+| Useful share | Excess of 16 s | 30 s | 40 s | One worker's GETs in the last 15 of 30 s, without a ring change | Its goroutines then |
+|---|---|---|---|---|---|
+| Before | 45, 61% | 78, 46, 37%* | 11% | 4,509 | 4,800 |
+| Early refusals | 63, 74% | 22%* | 49% | | |
+| Both | | 62, 44%*, 51% | | 6,118; 5,975 | 1,000 to 4,600 |
+
+**So 90% is not reached, the shares differ by less than their noise, and a removal still happens.** Its first cause was not traced. One collapse began with a garbage collection among 4,600 goroutines.
+The benchmark also overstates the capacity: it measures it before the watermarks and registrations of the misses begin to expire, which takes 10 to 17% of the CPU time in the excess.
+
+Hits were measured again, twice on that machine. A closed loop of 150 callers got 66,000 and 68,000 operations/s. Offered twice that by 1,500 callers, the ring served 88% and 79% of it, without an error.
+
+### Why `system/overload` stays
+
+It refuses by the age of a socket's input, which is the only sign of an excess of hits: those never wait inside the worker, so admission has no queue to measure. A gateway has no admission at all.
+Merging the two would move the code and keep both rules.
