@@ -1,6 +1,7 @@
 package coherence
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -183,7 +184,8 @@ func (v *view) cutSlice(request *sliceRequest, s *snapshot, dirty span.Set) slic
 	if next < end {
 		found.End = span.GetPositionAfter(query, s.getKey(next-1))
 	}
-	if (v.Query == query || s.hasOwnNames(query, first, next)) && !dirty.Overlaps(span.New(request.Position, found.End)) {
+	hasOwnNames, requested := v.Query == query || s.hasOwnNames(query, first, next), span.New(request.Position, found.End)
+	if hasOwnNames && !dirty.Overlaps(requested) {
 		found.Entries, found.Count = s.getEntries(first, next), next-first
 		if next > first {
 			found.LastName = s.getKey(next - 1)
@@ -192,7 +194,11 @@ func (v *view) cutSlice(request *sliceRequest, s *snapshot, dirty span.Set) slic
 	}
 	var cleanPrefixes []string
 	index := first
-	for nameCount := 0; index < end && nameCount < request.MaxKeys; nameCount++ {
+	if hasOwnNames && len(s.listedPrefixes) == 0 {
+		found.copyCleanEntries(s, requested, dirty)
+		index = next
+	}
+	for nameCount := index - first; index < end && nameCount < request.MaxKeys; nameCount++ {
 		listed := s.getEntry(index)
 		name, isPrefix := query.GetName(listed.Key)
 		if listed.IsPrefix() && !isPrefix {
@@ -225,6 +231,20 @@ func (v *view) cutSlice(request *sliceRequest, s *snapshot, dirty span.Set) slic
 	}
 	found.addDirtyNames(query, dirty.Intersect(span.New(request.Position, found.End)), cleanPrefixes)
 	return found
+}
+
+// copyCleanEntries adds the clean entries of s in requested, none of which is or has a common prefix. It copies the runs between
+// the dirty names, since nearly every page of a directory under writes has one.
+func (found *slice) copyCleanEntries(s *snapshot, requested span.Span, dirty span.Set) {
+	var parts [][]byte
+	for _, part := range (span.Set{requested}).Subtract(dirty.GetOverlapping(requested)) {
+		if first, end := s.findEntries(part); first < end {
+			parts, found.Count, found.LastName = append(parts, s.getEntries(first, end)), found.Count+end-first, s.getKey(end-1)
+		}
+	}
+	if len(parts) > 0 {
+		found.Entries = bytes.Join(parts, nil)
+	}
 }
 
 // hasOwnNames reports whether query lists each of the entries from first to end as it is.
