@@ -70,6 +70,10 @@ One run each, on an idle 32-core machine whose processors waited 8 to 111 s for 
 With the slower pass, eight workers on three shared cores kept the full rate from their last LIST on, and through the ten seconds of installation.
 The default mix took 5.08 store requests per 1,000, beside 5.13 for 3cd9345. 150 clients listed a cold directory of 5 million entries with 1.11 LISTs a page and no error.
 
+**3,000 clients were not shown.** Six workers and the generator shared four cores of a busy machine, for a directory of 100,000 entries under writes. They got 1.7 million entries a second,
+333 listings timed out, and two workers left the ring for slowness. 3cd9345 was no faster in its first 30 s. A page with one dirty name was checked and copied entry by entry, which was 23% of the profile, and 42%
+at 3cd9345. Its clean runs are now copied whole, which takes 3%. The run after that change had under half of its cores, and was stopped after 150 s.
+
 ## What stands in the way
 
 **The goal of 8 s is not met.** The first two seconds go to 23,000 misses, which are the samples, and to opening connections. The pages then take 1.5 ms each
