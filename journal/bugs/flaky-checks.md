@@ -57,3 +57,11 @@ The check that a port is free could also leave it bound in a child that another 
 The last full run took 1,250 s. The simulator's tests took 226 s and, with the race detector, 191 s, on under five cores on average. No other load can fail them, so they now start first, beside the linter and the unit tests.
 The mount's tests had a serial path of 282 s, the fault suite of 259 s and the store tests of 224 s. Their longest tests now run in parallel, under the same limit on clusters.
 The step with the race detector is bound by its eight cluster slots (410 s). More slots would remove healthy workers more often, so that number is unchanged.
+By these figures a run takes about 16 minutes. That is an estimate: the new order ran only with its programs replaced by `echo`.
+
+## Left
+
+- `TestZoneStaysWarmThroughRingChanges` sleeps for 200 ms so that a joiner learns its transfer sources, and then allows no store read. It passed every run, but no event tells it that they have arrived.
+- `test_installs_outside_the_checkout` commits every file that git does not ignore, so it times out in a checkout with gigabytes of other files.
+- `audit -rules -scenario takeover`, which had failed its check of availability beside another cluster, passed once on three cores without that neighbor, with 2.7 million observations.
+  The ten failed S3 reads of the handover's fault runs and the mount's write of 143 s were not examined.
