@@ -89,6 +89,9 @@ func NewServer(config ServerConfig) *Server {
 // Serve accepts plain TCP connections until Close, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error { return s.transport.Serve(listener) }
 
+// LeavePoller is that of rpc.Server.
+func (s *Server) LeavePoller() { s.transport.LeavePoller() }
+
 // Drain refuses new mutations with ErrDraining, and waits until the accepted ones have been answered.
 // Reads and peer messages continue.
 func (s *Server) Drain(ctx context.Context) error {

@@ -239,7 +239,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 			return w.reads.Observe(ctx, handle, path, hint)
 		},
 		List: visible.ObserveList, GetEstimate: w.store.GetEstimate, Admission: w.admission,
-		Send: messenger.Send, Alarms: alarm.NewQueue(),
+		Send: messenger.Send, Alarms: alarm.NewQueue(), BeforeWait: func() { w.nativeServer.LeavePoller() },
 		OnRing: func(current *ring.Ring) {
 			w.disconnectDepartedPeers(messenger, w.router.Ring(), current)
 			w.router.SetRing(current)

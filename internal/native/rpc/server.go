@@ -88,8 +88,8 @@ func (r *Reply) release() {
 
 // Handler serves calls.
 type Handler interface {
-	// TryServe runs in a read loop that many connections can share, so it must not block or keep its arguments.
-	// If it returns false, it has left reply unchanged, and Serve gets the request.
+	// TryServe runs in a read loop that many connections can share, so it must not keep its arguments, or block before
+	// it has called Server.LeavePoller. If it returns false, it has left reply unchanged, and Serve gets the request.
 	TryServe(request *Request, reply *Reply) bool
 	// Serve runs on its own goroutine. ctx ends when the client cancels the call or disconnects.
 	Serve(ctx context.Context, request *Request, reply *Reply) error
@@ -300,3 +300,6 @@ func (s *Server) Close() {
 	s.tasks.Wait()
 	s.poller.Close()
 }
+
+// LeavePoller keeps other connections from waiting for a Handler.TryServe that is about to block. Any goroutine may call it.
+func (s *Server) LeavePoller() { s.poller.Leave() }

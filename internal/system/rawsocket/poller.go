@@ -30,6 +30,8 @@ type Poller struct {
 
 	mutex   sync.Mutex
 	waiters []*waiter // by descriptor
+	// current is the waiter of the latest event, or nil.
+	current *waiter
 
 	// The goroutine that polls owns these fields. pending is the rest of the latest events.
 	pending    []event
@@ -74,8 +76,23 @@ func NewPoller() *Poller {
 // Close follows the return of ReadWhile on all connections of p.
 func (p *Poller) Close() {
 	if p != nil {
+		p.mutex.Lock() // A concurrent Leave starts its goroutine before the wait.
 		p.events.close()
+		p.mutex.Unlock()
 		p.goroutines.Wait()
+	}
+}
+
+// Leave is Conn.LeavePoller for the connection whose consumer the poller is in, if any. It is for code that is about to block and
+// does not know on which goroutine it runs. Any goroutine may call it.
+func (p *Poller) Leave() {
+	if p == nil {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if w := p.current; w != nil && w.isPolled.Load() {
+		w.leave()
 	}
 }
 
@@ -107,6 +124,7 @@ func (p *Poller) run() {
 func (p *Poller) handleEvent(ready event) (isPolling bool) {
 	p.mutex.Lock()
 	w := p.waiters[ready.descriptor]
+	p.current = w
 	p.mutex.Unlock()
 	// If the mutex is held or there is no consumer, the connection's goroutine reads next.
 	if w == nil || !w.mutex.TryLock() {
@@ -196,8 +214,9 @@ func (c *Conn) IsPolled() bool { return c.waiter.isPolled.Load() }
 
 // LeavePoller keeps the other connections from waiting for the consumer of c, and has c read its next input on its own
 // goroutine. Any goroutine may call it.
-func (c *Conn) LeavePoller() {
-	w := &c.waiter
+func (c *Conn) LeavePoller() { c.waiter.leave() }
+
+func (w *waiter) leave() {
 	w.isSlow.Store(true)
 	if w.isPolled.Swap(false) {
 		w.poller.goroutines.Go(w.poller.run)

@@ -90,10 +90,16 @@ func echo(c *testConnection, input []byte) bool {
 }
 
 func TestConsumerThatLeavesThePollerDelaysNoOther(t *testing.T) {
+	t.Run("Conn.LeavePoller", func(t *testing.T) { checkBlockedConsumer(t, func(_ *Poller, c *Conn) { c.LeavePoller() }) })
+	t.Run("Poller.Leave", func(t *testing.T) { checkBlockedConsumer(t, func(p *Poller, _ *Conn) { p.Leave() }) })
+}
+
+// checkBlockedConsumer exchanges data on one connection while the consumer of another, which has called leave, is blocked.
+func checkBlockedConsumer(t *testing.T, leave func(*Poller, *Conn)) {
 	poller, wasPolled, resume := startPoller(t), make(chan bool, 2), make(chan struct{})
 	blocked := connectToPoller(t, poller, func(c *testConnection, input []byte) bool {
 		isPolled := c.server.IsPolled()
-		c.server.LeavePoller()
+		leave(poller, c.server)
 		wasPolled <- isPolled
 		<-resume
 		return echo(c, input)
@@ -163,6 +169,9 @@ func TestNoInputIsLostBetweenThePollerAndGoroutines(t *testing.T) {
 		})
 		clients.Go(func() {
 			for round := range 30 {
+				if round%5 == 0 {
+					poller.Leave()
+				}
 				if err := c.exchange(bytes.Repeat([]byte{byte(index + round)}, 1+(index*round)%(2*len(c.buffer)))); err != nil {
 					t.Error(err)
 					return

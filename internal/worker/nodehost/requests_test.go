@@ -32,3 +32,20 @@ func TestReadOfALockedNodePassesTheQueuedRequests(t *testing.T) {
 		}
 	})
 }
+
+func TestHitCallsBeforeWaitOnlyIfItWaitsForAnEvent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		release, callCount := make(chan struct{}), 0
+		r := New(Config{BeforeWait: func() { callCount++ }})
+		defer r.Close()
+		defer close(release)
+		r.TryLookup("bucket/key", clock.Now())
+		r.queue.push(routine, func() { <-release })
+		synctest.Wait()
+		go r.TryLookup("bucket/key", clock.Now())
+		synctest.Wait()
+		if callCount != 1 {
+			t.Errorf("BeforeWait ran %d times for a lookup at an idle node and one that waits for an event, expected once", callCount)
+		}
+	})
+}

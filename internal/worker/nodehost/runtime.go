@@ -48,6 +48,8 @@ type Config struct {
 	Send func(address string, class uint8, payload []byte, isAlone bool) (isQueued bool)
 	// OnRing receives each adopted epoch. It must not block or call the Runtime.
 	OnRing func(*ring.Ring)
+	// BeforeWait, if it is not nil, runs before a hit waits for a batch of events. It must not block.
+	BeforeWait func()
 	// Alarms runs the timers, except those of membership, which must be punctual on busy processors. It can be nil. The Runtime
 	// closes it.
 	Alarms *alarm.Queue
@@ -230,6 +232,9 @@ func (r *Runtime) unlockExclusive() {
 func (r *Runtime) tryLockShared() bool {
 	if r.mutex.TryRLock() {
 		return true
+	}
+	if r.config.BeforeWait != nil {
+		r.config.BeforeWait()
 	}
 	<-*r.unlocked.Load()
 	return r.mutex.TryRLock()
