@@ -6,6 +6,7 @@ import "slices"
 var protocolBranches = []string{
 	"call_relayed", "call_retransmitted", "call_started_at_relay", "common_prefix_resolved", "conflict",
 	"conflict_excused", "entry_evicted", "entry_refreshed", "extent_widened", "first_listing", "home_rebuilt", "hot_listing_moved",
+	"first_listing_confirmed", "first_listing_differed",
 	"directory_confirmed", "listed_marker_replaced", "listed_markers_confirmed", "marker_confirmed", "marker_evicted", "markers_confirmed_ahead", "marker_synced",
 	"markers_confirmed_before_listing", "miss_answered_by_holder", "miss_answered_by_replica", "miss_postponed", "page_forwarded",
 	"page_hedged", "page_kept_markers", "page_read_again", "page_resolution_refused", "page_resolved",

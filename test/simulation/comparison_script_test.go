@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/policy"
@@ -33,6 +35,7 @@ func TestScriptConfirmedFirstListingLeavesTheReplicasAlone(t *testing.T) {
 		t.Errorf("two listings took %d LISTs and %d peer messages, expected one LIST and no call to each of the %d workers",
 			listCount, messageCount, len(s.workers))
 	}
+	s.expectBranch("first_listing_confirmed")
 }
 
 // The oracle checks each first listing against the store, and each later answer against it.
@@ -50,8 +53,52 @@ func TestScriptFirstListingThatDiffersFromTheViewBecomesTheSource(t *testing.T) 
 			if listCount := s.traffic.storeRequests[storeList] - before; listCount != 2 {
 				t.Errorf("the listing took %d LISTs, expected one for the comparison and one for a view", listCount)
 			}
+			s.expectBranch("first_listing_differed")
 			s.stat(keys...)
 			s.list(newQuery("table/", ""))
+		})
+	}
+}
+
+func TestScriptComparedListingFailsWithItsFirstStoreRequest(t *testing.T) {
+	s, partition, _ := newReplicatedTableScript(t)
+	listCount := 0
+	s.store.refuseRead = func(path object.Path, _ bool) error {
+		if path != partition.Prefix {
+			return nil
+		}
+		listCount++
+		return object.ErrThrottled
+	}
+	page := s.newFirstPage(partition)
+	c := s.startAt(findOwner(page.hash, s.workers...), page)
+	s.waitUntil("the listing finishes", time.Minute, func() bool { return c.isDone })
+	if !errors.Is(c.err, object.ErrThrottled) || listCount != 1 {
+		t.Errorf("the listing returned %v after %d LISTs, expected SlowDown after one", c.err, listCount)
+	}
+}
+
+// The LIST of the comparison precedes each write, so the cached page is the newer of the two.
+func TestScriptWriteOvertakesTheListOfAComparison(t *testing.T) {
+	for name, write := range map[string]func(*script, *keyHistory){
+		"overwrite": (*script).putThrough,
+		"delete":    (*script).deleteThrough,
+		"marker": func(s *script, k *keyHistory) {
+			s.putDirectly(k)
+			s.putThrough(s.addKey("table/new/_SUCCESS"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, partition, keys := newReplicatedTableScript(t)
+			release := s.holdFirst(matchResponse(storeList))
+			listing := s.start(s.newFirstPage(partition))
+			s.expectWaiting(listing, 300*time.Millisecond)
+			write(s, keys[0])
+			release()
+			s.finish(listing)
+			s.expectBranch("first_listing_differed")
+			s.stat(keys...)
+			s.list(partition)
 		})
 	}
 }

@@ -40,9 +40,12 @@ func (pr *pageReader) startComparison(r *pageRead) bool {
 	request := object.ListRequest{Prefix: r.query.Prefix, Delimiter: r.query.Delimiter, MaxKeys: min(r.maxKeys, pr.config.PageSize)}
 	pr.host.SubmitList(request, r.priority, func(result scheduler.ListResult, err error) {
 		delete(pr.comparedPages, key)
-		if err == nil && result.Page.NextToken == "" {
+		switch {
+		case err != nil: // The LIST of a view would be the same request, and would take as long to fail.
+			pr.finishPage(r, err)
+		case result.Page.NextToken == "":
 			r.listed = &result.Page
-		} else {
+		default:
 			r.needsStore = true
 		}
 		pr.continuePage(r)
@@ -55,8 +58,10 @@ func (pr *pageReader) finishComparison(r *pageRead, now clock.Time) {
 	isEqual := r.isLast() && bytes.Equal(r.entries, r.listed.Entries)
 	r.listed = nil
 	if isEqual {
+		pr.network.CountEvent("first_listing_confirmed")
 		pr.recordListedPage(r, r.start.getKey(), now)
 		return
 	}
+	pr.network.CountEvent("first_listing_differed")
 	r.pageBuilder, r.pagePasses, r.refused, r.needsStore = r.start, pagePasses{}, nil, true
 }
