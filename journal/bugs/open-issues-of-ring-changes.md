@@ -32,3 +32,5 @@ Only a second collector of every epoch would avoid that. The row would have stay
 `TestLongRun -long 15m` ran on four cores of a machine with a load average of 30 to 65: 73 faults, 1,609,167 requests, no violation, no removal of a healthy worker and no growth.
 It **failed**: 14 restarts exceeded the limit of 2 s for a read, with up to 3.3 s. Its closed loop saturates four cores.
 On 12 cores of another machine, 12 of the same crashes had a slowest read of 1.23 to 1.47 s. In their traces a disconnect took 0.3 to 0.46 s, the epoch 0.13 s more and its settlement 0.62 s.
+
+The audit's `overload` passed in its one run after that day's changes to admission, on four cores of that machine: 783,196 observations, no violation, and no failure in its first phase.
