@@ -81,7 +81,7 @@ func TestUpgrade(t *testing.T) {
 	}
 	checkPreviousClients("before")
 	run(*previousBinary, "pin", "s3://"+h.Bucket+"/d/")
-	expectRefusal(current, "the worker has protocol version 2, and this program has version 4")
+	expectRefusal(current, "the worker has protocol version 2, and this program has version 5")
 	before, err := h.readDocument()
 	h.check(err)
 
@@ -116,13 +116,13 @@ func TestUpgrade(t *testing.T) {
 	if err != nil || after.FormatVersion != ring.FormatVersion || after.ClusterID != before.ClusterID {
 		t.Fatalf("the ring is %+v (%v), expected format %d and the cluster ID %s", after, err, ring.FormatVersion, before.ClusterID)
 	}
-	expectRefusal(*previousBinary, "has protocol version 4, expected 2")
+	expectRefusal(*previousBinary, "has protocol version 5, expected 2")
 	ctx, cancel = context.WithTimeout(t.Context(), 3*time.Second) // The gateway can retry for longer.
 	defer cancel()
 	if _, err := previousGateway.Put(ctx, path, storetest.NewBody("refused"), object.PutOptions{}); err == nil {
 		t.Error("a write through the gateway of the previous release has succeeded")
 	}
-	waitForLog(h.Workers[1], "the client has protocol version 2, and this program has version 4")
+	waitForLog(h.Workers[1], "the client has protocol version 2, and this program has version 5")
 	if content, pins := run(current, "cat", "s3://"+string(path)), run(current, "pin"); content != "after the upgrade" || pins != "s3://"+h.Bucket+"/d/\n" {
 		t.Errorf("the object is %q and the pins are %q, expected the last acknowledged write and the pin of the previous release", content, pins)
 	}
