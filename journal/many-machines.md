@@ -38,7 +38,7 @@ No verified answer was wrong. `verify` checked 132,125 requests up to the zone's
 
 | | Cold start | Steady, 110 to 140 s | A tenth killed | A zone stopped |
 |---|---|---|---|---|
-| Took | 77 s to 90% of the records (98 s to load, earlier) | 950,000 operations/s (833,000) at 200 µs each (260) | Not recovered in 25 s | Not recovered in 43 s |
+| Took | Half of the workers had 90% of their records at 75 s, and 90% at 87 s (earlier: 56 and 64 s) | 950,000 operations/s (833,000) at 200 µs each (260) | Not recovered in 25 s | Not recovered in 43 s |
 | Limit, calculated as before | About 3 s | 1.2 million at about 30 µs | About 1 s | About 2.5 s |
 | The median generator's share of its rate | 4 to 9% for 20 s, 45% at 40 s, 70% at 80 s | 78 to 84% | 33%, then 53 to 71% | 5%, 16% after 10 s, 38% after 30 s |
 | The network's round trip: median, p99 | 4 ms, 82 ms | 20 ms, 106 ms | 10 ms, 101 ms | 4 ms, 76 ms |
@@ -70,3 +70,25 @@ and an operation took 3.4 at its generator, probably because a connection with o
 
 The run above led to concurrent grants, a window of partitions that grows with idle CPU time, cheaper placement, first listings without a revocation, and new rules for slowness and premature removals.
 Each aims at a cost that 48 workers do not have. Do they shorten the cold start and the recoveries of 300, and does one client for each generator let this network carry the full rate?
+
+This run had cbdd782, the same machines and phases, and 79 clients for the 30,000 callers. It took 236 core-hours. No verified answer was wrong. `verify` did not finish.
+
+| | 51b4ab8 | cbdd782 |
+|---|---|---|
+| Cold start: half, 90% and the last of the workers had 90% of their records | 75 s, 87 s, never | 30, 42, 63 s |
+| Partitions installed a second, at 3 to 30 s | 95,000 | 357,000 |
+| Workers' machines then: computing, kernel, tunnel, emulator, idle | 27, 13, 22, 9, 26% | 29, 17, 20, 11, 20% |
+| The median generator's rate at 30 to 35 s | 33% | 42% |
+| A silent zone is removed after | 5.5 s | 1.2 s |
+| Half and 90% of the survivors had 90% of their records | Not within 43 s | 23 s, 38 s |
+| The median generator's rate 40 s after that | 38% | 50% |
+| The tenth has rejoined after | 13 s | 3 s |
+| Members before the first fault | 290 | 298 |
+| 3,000 clients on one directory: entries/s; slowest first page | 0.7 million; 0.8 s | 22.7 million; 1.8 s |
+
+The listing took 1,350 LISTs while its clients read about 250 pages in 30 s. That includes the read-ahead, so the ratio for a whole directory is still unknown.
+
+**The second question has no answer, because one store shard of 20 collapsed at 35 s and stayed down for 220 s.** The rate was 5 to 10% for most of that time, and 200,000 operations failed.
+So there is no steady figure, and the faults ran under far less load than in the first run, which favors the second column.
+The first refreshes came as a wave of 145,000 LISTs a second. The shard, whose host took 17% of its CPU time, grew from 0.2 to 4.4 GB. The workers kept sending it 5,500 requests a second that failed, and all callers soon waited for it.
+The [circuit breaker](hanging-store.md) had been built for a part that does not answer at all. The wrong guess was that 20 shards with idle cores, and that breaker, made the earlier collapse impossible.

@@ -340,3 +340,5 @@ Each was made by a model that had not written the change, and has the bugs that 
 - [verify passed an endpoint on which no delete worked](verify-trusted-refused-writes.md)
 - [`verify` passed workers with a staleness bound of an hour](verify-missed-staleness-bound.md)
 - [Tests were loosened or deleted between 39ab335 and 64f86ac](weakened-tests.md)
+- [Full runs of the checks each failed another test](flaky-checks.md)
+- [The known issues of ring changes and overload, row by row](open-issues-of-ring-changes.md)
