@@ -30,7 +30,7 @@ func countResidentBytes(t *testing.T, cache *Cache) (byteCount int64) {
 
 func TestLowerLimitReturnsPagesToTheKernel(t *testing.T) {
 	for _, configuredLimit := range []int64{64 * mebibyte, minHugePageLimit} {
-		for _, size := range []int{4096, 250_000, 600_000, mebibyte} {
+		for _, size := range []int{4096, 225_000, 600_000, mebibyte} {
 			cache := openCache(t, Config{MemoryLimit: configuredLimit})
 			cache.SetMemoryLimit(64 * mebibyte)
 			putBlocks(cache, "files", 72*mebibyte/size, size)

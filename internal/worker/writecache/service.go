@@ -9,7 +9,8 @@
 //
 // Any step may fail, and then the first read fetches from the store. The bytes of a layout are those of its version because:
 //
-//   - The ETag is from the store's response to the request that had these bytes or this list of parts, never from a HEAD.
+//   - The ETag is from the store's response to the request that had these bytes or this list of parts. For the accepted
+//     repetition of an immutable write it is from a HEAD, and equals the digest of these bytes or of this list.
 //   - A part is used only if the list has its number and ETag, and the object's ETag is the one that S3 derives from the list.
 //     Other bytes under that ETag would contradict the assumption that different bytes have different ETags.
 //   - A staged body has a random ID and never changes, so a replaced part or a restarted worker cannot supply other bytes.
