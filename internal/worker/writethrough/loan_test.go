@@ -31,7 +31,7 @@ func TestBodyIsResentFromItsLoan(t *testing.T) {
 	if _, err := f.Put(t.Context(), testPath, body, object.PutOptions{Confirmer: object.LocalCaller}); err != nil || f.readStored() != string(data) {
 		t.Errorf("PUT returned %v, and the store has %d bytes", err, len(f.readStored()))
 	}
-	if attemptCount != 2 || !f.loanMemory.TryAcquire(2*f.config.SpoolMemoryLimit) {
+	if attemptCount != 2 || !f.loanMemory.TryAcquire(loanBudgetFactor*f.config.SpoolMemoryLimit) {
 		t.Errorf("%d attempts were made, expected 2, or the budget of loans was not released", attemptCount)
 	}
 }

@@ -28,6 +28,8 @@ const (
 	spoolChunkSize  = 64 << 10
 	// A chunk in a loan also has the further bytes that have already arrived, up to maxLoanChunkSize.
 	maxLoanChunkSize = 256 << 10
+	// The uploads in progress borrow at most loanBudgetFactor times Config.SpoolMemoryLimit.
+	loanBudgetFactor = 4
 	// defaultSpoolDiskMargin is the free space that other uploads and the disk tier can take during one upload.
 	defaultSpoolDiskMargin = 1 << 30
 )

@@ -123,7 +123,7 @@ func New(config Config) (*Writer, error) {
 	smallSpoolLimit := config.SpoolMemoryLimit / smallSpoolShare
 	return &Writer{config: config, writerState: &writerState{
 		spoolMemory:      semaphore.NewWeighted(config.SpoolMemoryLimit - smallSpoolLimit),
-		loanMemory:       semaphore.NewWeighted(2 * config.SpoolMemoryLimit),
+		loanMemory:       semaphore.NewWeighted(loanBudgetFactor * config.SpoolMemoryLimit),
 		smallSpoolMemory: semaphore.NewWeighted(smallSpoolLimit),
 		spoolDiskMargin:  defaultSpoolDiskMargin,
 		keys: keyTable{
