@@ -38,7 +38,32 @@ Anonymous memory has no `sendfile`, so hot blocks go through `vmsplice` and `spl
 
 ## Results
 
-RESULTS
+The arena by itself, with block 0 received in place, on four busy cores at half scale, alternating. [The training benchmark](training-benchmark.md) has the whole comparison.
+
+| | Before | After |
+|---|---|---|
+| Cold `unet3d`, worker CPU-seconds | 3.13, 3.48 | 1.90, 1.62 |
+| Cold `retinanet`, the same | 7.15, 7.49 | 5.33, 5.82 |
+| Hot blocks under Reno, GB per worker CPU-second | 3.34, 3.09 | 5.05, 6.45 |
+| The same under BBR, which copies | 1.73, 1.68 | 1.70, 1.79 |
+| Fill of a full tier of 512 MiB, with the queue of writes | 0.50, 0.41 | 0.50, 0.49 |
+
+**A full tier gains nothing for whole blocks,** because it already reused their pages. One worker of 1 GiB on an idle 32-core machine, by the method of [direct I/O](disk-tier-direct-io.md):
+
+| | GB/s | GB per worker CPU-second | With blocking calls, one run |
+|---|---|---|---|
+| Memory hits | 8.12, 8.89 | 2.31, 2.43 | |
+| The same with `splice` under BBR | 7.95, 7.66, 7.58 | 2.41, 2.40, 2.34 | |
+| The same with TLS | 3.61, 3.94, 3.36 | 1.02, 1.13, 0.91 | |
+| Cold fill (goal 1.5) | 1.56, 2.20 | 0.73, 0.85 | 1.83; 0.73 |
+| Disk, sequential (goal 2.1) | 3.15, 3.70 | 1.55, 1.98 | 3.24; 1.43 |
+| Disk, 64 KiB ranges | 0.88, 0.83 | 0.43, 0.40 | 1.12; 0.38 |
+
+Both goals are still missed, and the figures are those from before. That machine had no `fio`. Under BBR on loopback the send alone takes 420 ms per GB, and the goal for a fill allows 670 for
+the send, the receive, the CRC and the write. On busy cores those four took 460, 310, 100 and 370, and the scheduler 220.
+
+Two variants were not kept. `splice` under BBR lowers the rate, so BBR still copies. The last column gave up the thread's processor before each direct read or write (`runtime.entersyscallblock`).
+Like the AIO prototype it raised the rate of small ranges by a third and saved no CPU time, and it depends on the runtime's internals.
 
 ## What it costs
 

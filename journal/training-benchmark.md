@@ -231,3 +231,35 @@ Where the time goes, in the medians. The limits are those of the baseline's tabl
 | Reload, native | 0.78 | 0.14 | 0.76, 0.78, 0.78 | 96% (83%) | 38% | The workers write 1.2 GB of the save to disk meanwhile |
 
 There is no tail. The busy side is the workers' kernel time wherever bytes go to disk, so the next step is to take that write out of the reader's and the writer's time. Cold `cosmoflow` on the mount still took 2.9 store requests per file.
+
+## With huge pages and queued disk writes
+
+The disk write was not the bottleneck: [the allocation of pages](huge-page-arena.md) was. The same machine type and cores as above, full scale, no TLS, after 48 GiB had been touched and freed.
+The time allowed two alternating rounds, and **the host was contended**: its CPUs waited 300 s in a run of 380 s, and the first round is slow for both builds. Every byte was right.
+The gateway, Python, `cosmoflow`, `resnet50` and `model-tensors` were not measured.
+
+| Stall in seconds | Store | Interface | e32fee3 | Now | Over e32fee3, by round | Worker CPU-seconds: e32fee3; now |
+|---|---|---|---|---|---|---|
+| `unet3d` cold | 0.60, 0.45 | Native | 3.77, 2.58 | 2.06, 1.40 | 0.55, 0.54 | 11.0; 5.9 |
+| | | Mount | 3.27, 2.30 | 2.18, 1.38 | 0.67, 0.60 | 10.0; 6.1 |
+| `unet3d` warm | | Native | 0.34, 0.19 | 0.41, 0.25 | **1.21, 1.32** | 1.2; 1.4 |
+| | | Mount | 2.23, 0.80 | 0.82, 0.65 | 0.37, 0.81 | 1.8; 1.6 |
+| `retinanet` cold | 1.94, 1.72 | Native | 3.94, 2.18 | 3.45, 2.16 | 0.88, 0.99 | 11.8; 11.8 |
+| | | Mount | 5.53, 3.03 | 2.42, 2.10 | 0.44, 0.69 | 13.3; 9.1 |
+| `retinanet` warm | | Native | 0.26, 0.14 | 0.17, 0.15 | 0.65, 1.07 | 1.4; 1.5 |
+| | | Mount | 1.02, 0.51 | 0.51, 0.32 | 0.50, 0.63 | 1.8; 1.4 |
+| `model` cold | 2.79, 2.60 | Native | 3.21, 2.23 | 2.72, 1.91 | 0.85, 0.86 | 8.2; 6.1 |
+| | | Mount | 3.98, 2.55 | 2.12, 1.37 | 0.53, 0.54 | 8.0; 2.4 |
+| `model` warm | | Native | 1.92, 1.27 | 2.00, 1.36 | 1.04, 1.07 | 4.9; 4.6 |
+| | | Mount | 4.67, 2.51 | 1.30, 1.41 | 0.28, 0.56 | 5.7; 0.8 |
+| Save | 0.48, 0.40 | Native | 1.37, 1.25 | 1.35, 1.09 | 0.99, 0.87 | 4.7; 4.3 |
+| | | Mount | 2.43, 2.20 | 2.05, 1.87 | 0.84, 0.85 | 4.6; 4.9 |
+| Reload | 0.63, 0.56 | Native | 1.84, 1.75 | 0.40, 0.38 | 0.22, 0.22 | 6.4; 1.3 |
+| | | Mount | 1.87, 1.66 | 0.50, 0.66 | 0.27, 0.40 | 6.3; 0.9 |
+
+**The store alone still wins the cold training phases and the save.** The cold `unet3d` stall is no shorter than at 7ba2df6 (1.30 to 1.41 s), which ran on a quieter host; only a side-by-side run could compare them.
+On four busy cores, side by side with 3cd9345, it was 0.80 to 0.90 s against 1.42 to 1.47, and cold `retinanet` 1.86 to 2.01 against 2.17 to 3.52.
+Warm `unet3d` natively is slower, probably because the queued writes of the cold phase now end during it. On the busy cores it was not.
+
+What stands in the way: through a worker each byte crosses two sockets instead of one, and the four cores of the workers bound it. The store alone runs here on other cores, without a limit on its bandwidth.
+Half of e32fee3's cold `retinanet` stall is below the store's own latency, so only a prefetch of the next files could reach it.

@@ -29,7 +29,10 @@ By itself, on four busy cores at half scale, cold `unet3d` stalled 0.65 and 0.68
 
 A body is received into a **loan**: extents that the memory tier does not need, by the rule for written blocks. The same memory is the spool and the staged part. Its blocks reuse its pages,
 so each byte is copied once more, and reaches the disk once. A loan moves to a file after 15 s, or when the tier shrinks. Without free memory, the old path remains.
-Loans take at most three quarters of the tier, or an eighth without a disk tier, where the pins need the room.
+Loans take at most three quarters of the tier, or an eighth without a disk tier, where the pins need the room. Uploads in progress cannot return theirs, and borrow at most a quarter of `--memory-limit`.
+
+**The save gained little.** On busy cores its disk writes fell from 0.9 GB to 0.2, and its kernel time from 2.4 s to 1.6 and 2.0, but its whole CPU time (3.2 s against 2.8 and 3.4) and its duration did not change.
+On an idle machine the native reload then took 0.4 s, against 0.7 to 0.9 s in the previous comparison.
 
 Each 64 KiB also took three writes to the store's socket, one of them for the chunk's framing alone. It now takes one.
 
