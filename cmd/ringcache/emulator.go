@@ -74,6 +74,7 @@ func (f *emulatorFlags) newServer(ctx context.Context) (server emulator.Server, 
 		return emulator.NewFrontend(ctx, emulator.FrontendConfig{
 			ShardAddresses: f.shardAddresses, Key: slices.Collect(maps.Values(f.config.Keys))[0],
 			AllowAnonymousReads: f.config.AllowAnonymousReads, Logger: slog.Default(),
+			MaxShardDelay: emulator.DefaultMaxShardDelay, Control: object.NewPath(f.controlBucket, ""),
 		})
 	}
 	for _, text := range selectDatasets(f.datasets) {

@@ -2,6 +2,7 @@ package emulator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -39,7 +40,11 @@ type FrontendConfig struct {
 	// Key signs S3 requests, and authenticates the frontend to the shards.
 	Key                 *auth.Key
 	AllowAnonymousReads bool
-	Logger              *slog.Logger
+	// MaxShardDelay is the queueing at a shard beyond which its requests get 503 SlowDown. 0 disables that.
+	MaxShardDelay time.Duration
+	// Control is the prefix whose requests MaxShardDelay does not refuse (default DefaultControl).
+	Control object.Path
+	Logger  *slog.Logger
 }
 
 // Frontend is a stateless S3 endpoint of a sharded store. Each request is decided by the shard that holds its top prefix,
@@ -50,7 +55,9 @@ type Frontend struct {
 	// calls multiplexes the requests that wait out their latency on one connection to each shard. uploads has a
 	// connection for each body, so that a held one cannot use up a shared flow-control window.
 	calls, uploads *http.Transport
-	failureLog     rate.Sometimes
+	// probes has one element for each shard.
+	probes                 []backlogProbe
+	failureLog, backlogLog rate.Sometimes
 }
 
 // NewFrontend waits until every shard answers, and returns an error if one has another key or index.
@@ -60,9 +67,11 @@ func NewFrontend(ctx context.Context, config FrontendConfig) (*Frontend, error) 
 			return nil, fmt.Errorf("shard address is %q, expected HOST:PORT", address)
 		}
 	}
+	config.Control = cmp.Or(config.Control, DefaultControl)
 	dial := (&net.Dialer{Timeout: shardDialTimeout}).DialContext
 	f := &Frontend{
-		config: config, failureLog: rate.Sometimes{Interval: 5 * time.Second},
+		config: config, probes: make([]backlogProbe, len(config.ShardAddresses)),
+		failureLog: rate.Sometimes{Interval: 5 * time.Second}, backlogLog: rate.Sometimes{Interval: 5 * time.Second},
 		uploads: &http.Transport{
 			DialContext: dial, DisableCompression: true, MaxIdleConnsPerHost: 64, IdleConnTimeout: 10 * time.Second,
 		},
@@ -171,6 +180,10 @@ func (r readCloser) Close() error { return r.close() }
 func (f *Frontend) openCall(
 	ctx context.Context, shardIndex int, call shardCall, upload io.Reader,
 ) (reply shardReply, download io.ReadCloser, err error) {
+	if err := f.checkBacklog(shardIndex, &call); err != nil {
+		return reply, nil, err
+	}
+	sentAt := clock.Now()
 	request, err := f.newCallRequest(ctx, shardIndex, call)
 	if err != nil {
 		return reply, nil, err
@@ -195,6 +208,7 @@ func (f *Frontend) openCall(
 	if err := decoder.Decode(&reply); err != nil {
 		return reply, nil, f.dropRequest(request, errors.Join(err, response.Body.Close()))
 	}
+	f.probes[shardIndex].recordAnswer(sentAt)
 	if err := reply.getError(); err != nil {
 		discardBody(response.Body)
 		return reply, nil, err
@@ -219,7 +233,8 @@ func (f *Frontend) newCallRequest(ctx context.Context, shardIndex int, call shar
 }
 
 func (f *Frontend) dropRequest(request *http.Request, cause error) error {
-	if request.Context().Err() == nil {
+	// An object.Error is that of the client's upload, such as a wrong checksum.
+	if _, isUploadError := errors.AsType[*object.Error](cause); request.Context().Err() == nil && !isUploadError {
 		f.failureLog.Do(func() { f.config.Logger.Warn("shard did not answer", "address", request.Host, "error", cause) })
 	}
 	return s3server.ErrDropConnection

@@ -39,6 +39,12 @@ func (r request) countServedBytes(count int64) {
 	}
 }
 
+// isAbandoned reports whether r is a read of a shard whose client has disconnected. A write still takes effect.
+func (r request) isAbandoned() bool {
+	isRead := r.operation == s3server.HeadObject || r.operation == s3server.GetObject || r.operation == s3server.ListObjectsV2
+	return isRead && r.config.Storage.Shard.Count > 0 && r.ctx.Err() != nil
+}
+
 // runRequest calls apply with the emulated latency, under the request's faults.
 func runRequest[T any](r request, apply func() (T, error)) (result T, err error) {
 	if r.operation == s3server.Unknown { // Another shard emulates the request.
@@ -49,6 +55,9 @@ func runRequest[T any](r request, apply func() (T, error)) (result T, err error)
 	hasLatency := r.operation != s3server.DeleteObjects // It calls the backend once per key.
 	if hasLatency {
 		r.sleep(current.sampleRequestDelay())
+	}
+	if r.isAbandoned() {
+		return result, s3server.ErrDropConnection
 	}
 	if err := r.injectRequestFaults(); err != nil {
 		return result, err
