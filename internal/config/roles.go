@@ -46,8 +46,10 @@ func parseRole(record roleRecord, issuers issuerCache) (*auth.Key, error) {
 		return nil, errors.New("id must have 1 to 64 letters, digits or characters of _+=.@-")
 	case len(record.Secret) < minRoleSecretSize:
 		return nil, fmt.Errorf("secret has %d bytes, expected at least %d", len(record.Secret), minRoleSecretSize)
-	case record.Audience == "" || len(record.Subjects) == 0:
-		return nil, errors.New("audience or subjects is empty")
+	case record.Audience == "":
+		return nil, errors.New("audience is empty")
+	case record.Subjects == nil: // An empty array is valid: refusing the file would leave the last subject its access.
+		return nil, errors.New("subjects is missing")
 	case err != nil || duration < minRoleDuration || duration > maxRoleDuration:
 		return nil, fmt.Errorf("duration is %q, expected %s to %s", record.Duration, minRoleDuration, maxRoleDuration)
 	}

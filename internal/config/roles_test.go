@@ -1,12 +1,14 @@
 package config
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/must"
 	"github.com/loxbridge/ringcache/internal/testkit/oidctest"
 )
@@ -25,7 +27,8 @@ func TestInvalidRolesAreNamed(t *testing.T) {
 		"id must have":         strings.Replace(valid, `"team"`, `"a/b"`, 1),
 		"expected at least 32": strings.Replace(valid, "0123456789abcdef", "", 1),
 		"expected https":       strings.Replace(valid, "https:", "http:", 1),
-		"audience or subjects": strings.Replace(valid, oidctest.Audience, "", 1),
+		"audience is empty":    strings.Replace(valid, oidctest.Audience, "", 1),
+		"subjects is missing":  strings.Replace(valid, "subjects", "# subjects", 1),
 		"before its end":       strings.Replace(valid, "team:*", "*:job", 1),
 		"duration is":          valid + "duration = '13h'\n",
 		"neither read-only":    strings.Replace(valid, "['*']", "[]", 1),
@@ -51,5 +54,23 @@ func TestReloadKeepsTheKeysOfAFailingIssuer(t *testing.T) {
 	}
 	if _, err := file.FindKey("second").AssumeRole(t.Context(), issuer.SignToken(), 0); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestRemovingTheLastSubjectRevokesItsKeys(t *testing.T) {
+	issuer := oidctest.Start(t)
+	content := issuer.FormatRole("team") + "read-only = ['*']\n"
+	path := writeKeysFile(t, filepath.Join(t.TempDir(), "keys.toml"), content)
+	file := must.Get(OpenKeysFile(t.Context(), path))
+	credentials := must.Get(file.FindKey("team").AssumeRole(t.Context(), issuer.SignToken(), 0))
+	writeKeysFile(t, path, strings.Replace(content, "'system:serviceaccount:team:*'", "", 1))
+	for range 2 {
+		file.reloadIfChanged(t.Context(), slog.New(slog.DiscardHandler))
+	}
+	if file.FindKey(credentials.ID) != nil {
+		t.Error("the subject's key is still valid")
+	}
+	if _, err := file.FindKey("team").AssumeRole(t.Context(), issuer.SignToken(), 0); !errors.Is(err, object.ErrAccessDenied) {
+		t.Errorf("the subject's token got %v, expected AccessDenied", err)
 	}
 }
