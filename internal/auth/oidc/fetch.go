@@ -77,6 +77,10 @@ func (c Config) fetchKeys() (keys []jose.JSONWebKey, err error) {
 	if err := c.fetchDocument(ctx, keysURL, &set); err != nil {
 		return nil, err
 	}
+	// Only an empty array withdraws every key. Another document, such as a proxy's error, is a failed fetch.
+	if set.Keys == nil {
+		return nil, fmt.Errorf(`GET %s: the document has no member "keys", expected a JSON Web Key Set`, keysURL)
+	}
 	for _, text := range set.Keys {
 		var key jose.JSONWebKey
 		if key.UnmarshalJSON(text) == nil && key.IsPublic() {

@@ -3,6 +3,7 @@ package oidc
 import (
 	"encoding/base64"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -73,6 +74,19 @@ func TestKeysFollowTheIssuerAndOutlastItsFailure(t *testing.T) {
 	_, _ = issuer.VerifyToken(t.Context(), second, oidctest.Audience)
 	_, _, _ = issuer.fetches.Do("", func() (any, error) { return nil, nil })
 	checkToken(t, issuer, "old keys that have been withdrawn", second, auth.ErrInvalidToken)
+}
+
+func TestOnlyAKeySetReplacesTheKeys(t *testing.T) {
+	signer := oidctest.Start(t)
+	token, keys := signer.SignToken(), must.Get(Config{Name: signer.URL}.fetchKeys())
+	for document, expected := range map[string]error{`{"message": "maintenance"}`: nil, `null`: nil, `{"keys": []}`: auth.ErrInvalidToken} {
+		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(response, document) }))
+		t.Cleanup(server.Close)
+		issuer := must.Get(NewIssuer(Config{Name: signer.URL, KeysURL: server.URL}))
+		issuer.keys.Store(&keySet{keys, time.Now()})
+		_, _ = issuer.refreshKeys()
+		checkToken(t, issuer, document, token, expected)
+	}
 }
 
 func TestKeysAreNotFetchedOverPlainHTTP(t *testing.T) {
