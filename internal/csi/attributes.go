@@ -80,7 +80,7 @@ func (v *volume) applyAttributes(attributes map[string]string) error {
 			return fmt.Errorf("volume attribute %q: %w", name, err)
 		}
 	}
-	prefix, err := config.ParseRemotePath(attributes["path"])
+	prefix, err := config.ParseRemotePath(strings.TrimSpace(attributes["path"]))
 	if err != nil {
 		return fmt.Errorf(`volume attribute "path": %w`, err)
 	}

@@ -33,10 +33,11 @@ func TestRequestSetsTheVolume(t *testing.T) {
 		"ReadOnlyMany": {func(r *publishRequest) {
 			r.VolumeCapability.AccessMode = &spec.VolumeCapability_AccessMode{Mode: spec.VolumeCapability_AccessMode_MULTI_NODE_READER_ONLY}
 		}, volume{IsReadOnly: true}, key},
-		"strict":  {func(r *publishRequest) { r.VolumeContext["strict"] = "True" }, volume{IsStrict: true}, key},
-		"zone":    {func(r *publishRequest) { r.VolumeContext["zone"] = "a" }, volume{Zone: "a", HasZone: true}, key},
-		"no zone": {func(r *publishRequest) { r.VolumeContext["zone"] = "" }, volume{HasZone: true}, key},
-		"role":    {func(r *publishRequest) { r.VolumeContext["role"], r.Secrets = "team", nil }, volume{Role: "team"}, token},
+		"path from a YAML block": {func(r *publishRequest) { r.VolumeContext["path"] += "/\n" }, volume{}, key},
+		"strict":                 {func(r *publishRequest) { r.VolumeContext["strict"] = "True" }, volume{IsStrict: true}, key},
+		"zone":                   {func(r *publishRequest) { r.VolumeContext["zone"] = "a" }, volume{Zone: "a", HasZone: true}, key},
+		"no zone":                {func(r *publishRequest) { r.VolumeContext["zone"] = "" }, volume{HasZone: true}, key},
+		"role":                   {func(r *publishRequest) { r.VolumeContext["role"], r.Secrets = "team", nil }, volume{Role: "team"}, token},
 		"token among the secrets": {func(r *publishRequest) {
 			r.Secrets = map[string]string{tokensName: r.VolumeContext[tokensName]}
 			r.VolumeContext["role"], r.VolumeContext[tokensName] = "team", ""
