@@ -158,7 +158,7 @@ func TestAPIServerAcceptsTheChartAndItsTokensGetKeys(t *testing.T) {
 		return clustertest.WriteTemporaryFile(t, []byte(s.runCommand("", "kubectl", append(flags, "create", "token", account, "--namespace="+namespace)...)))
 	}
 	const accountDirectory = "/var/run/secrets/kubernetes.io/serviceaccount/"
-	clustertest.RequireNoError(t, os.WriteFile(keysPath, []byte(strings.NewReplacer("https://kubernetes.default.svc/", s.url+"/",
+	clustertest.RequireNoError(t, os.WriteFile(keysPath, []byte(strings.NewReplacer("https://kubernetes.default.svc/", s.url+"/", "SECRET", rand.Text()+rand.Text(),
 		accountDirectory+"ca.crt", s.authorityPath, accountDirectory+"token", createToken("ringcache", "ringcache")).Replace(readExamples("toml")[0])), 0o600))
 	clustertest.WaitForLog(t, cluster.Workers[0].Process, "reloaded --keys-file")
 	for tokenPath, expected := range map[string]string{
