@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/must"
 	"github.com/loxbridge/ringcache/internal/testkit/oidctest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
@@ -52,6 +53,7 @@ func TestCSI(t *testing.T) {
 	t.Run("KilledWriterKeepsThePreviousVersion", f.testKilledWriterKeepsThePreviousVersion)
 	t.Run("WritesNeedTheHostsPIDNamespace", f.testWritesNeedTheHostsPIDNamespace)
 	t.Run("DeadMountStaysUntilItIsReplaced", f.testDeadMountStaysUntilItIsReplaced)
+	t.Run("KnownIssueNewMountIsWritable", f.testKnownIssueNewMountIsWritable)
 	t.Run("RefusedVolumeLeavesNothing", f.testRefusedVolumeLeavesNothing)
 	t.Run("RoleUsesTheLatestToken", f.testRoleUsesTheLatestToken)
 }
@@ -152,6 +154,22 @@ func (f *fixture) testDeadMountStaysUntilItIsReplaced(t *testing.T) {
 	killMountProcess()
 	killContainer(p.shell)
 	n.unpublish(request)
+}
+
+// The plugin is not told the readOnly of a container's volumeMounts, which the runtime applies only to the mount that it finds.
+func (f *fixture) testKnownIssueNewMountIsWritable(t *testing.T) {
+	n := startNode(t, f.flags, hostPIDFlags)
+	request := n.newRequest("writable", map[string]string{"path": "s3://sample/writable/"})
+	n.publish(request)
+	p := n.startPod(request)
+	p.expectOutput(`mount -o remount,bind,ro "$DATA" && touch "$DATA/before"`, "Read-only file system")
+	killChildren(n.mounter)
+	storetest.WaitUntil(t, "the process has ended", func() bool { return len(listChildren(n.mounter)) == 0 })
+	n.publish(request)
+	output := p.runScript(`touch "$DATA/after"`)
+	killContainer(p.shell)
+	n.unpublish(request)
+	knownissue.Check(t, strings.Contains(output, "Read-only file system"), "a container's read-only mount stays read-only")
 }
 
 func (f *fixture) testRefusedVolumeLeavesNothing(t *testing.T) {

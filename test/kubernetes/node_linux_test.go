@@ -11,7 +11,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -195,11 +194,21 @@ func (n *node) startPod(request *spec.NodePublishVolumeRequest) *pod {
 	return p
 }
 
+// runScript returns the output of script.
+func (p *pod) runScript(script string) string {
+	p.t.Helper()
+	fmt.Fprintf(p.input, "%s; printf '\\0'\n", script)
+	output, err := p.output.ReadString(0)
+	if err != nil {
+		p.t.Fatalf("%s printed %q, and then: %v", script, output, err)
+	}
+	return output
+}
+
 // expectOutput runs script, and ends the test unless its output has expected.
 func (p *pod) expectOutput(script, expected string) {
 	p.t.Helper()
-	fmt.Fprintf(p.input, "%s; printf '\\0'\n", script)
-	if output, err := p.output.ReadString(0); err != nil || !strings.Contains(output, expected) {
-		p.t.Fatalf("%s printed %q (%v), expected %s", script, output, err, strconv.Quote(expected))
+	if output := p.runScript(script); !strings.Contains(output, expected) {
+		p.t.Fatalf("%s printed %q, expected %q", script, output, expected)
 	}
 }
