@@ -1,6 +1,10 @@
 package native
 
-import "github.com/loxbridge/ringcache/internal/object"
+import (
+	"math"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
 
 // IsMutation reports whether method is sent as a stream.
 func IsMutation(method uint8) bool { return isMutation(method &^ relayBit) }
@@ -28,4 +32,9 @@ func DecodeAsEveryResponse(payload []byte) {
 	page, _ := decodePage(payload, payload)
 	for range page.Entries.All() {
 	}
+}
+
+// MarkHot makes listing hot at s, until s has sampled a window of requests.
+func (s *Server) MarkHot(listing *object.ListRequest) {
+	s.hotPaths.classification.Store(&hotClassification{listing.HashListing(), math.MaxInt64, Hot})
 }

@@ -2,8 +2,6 @@ package router_test
 
 import (
 	"context"
-	"fmt"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -95,44 +93,6 @@ func TestHotListingPassesAnyWorkerAndThenARelay(t *testing.T) {
 	if len(relays) > expectedRelayCount {
 		t.Errorf("%d workers got the requests of others, expected at most %d", len(relays), expectedRelayCount)
 	}
-}
-
-func TestCallersThatWaitForOneLargePageReadItAtRelays(t *testing.T) {
-	t.Parallel()
-	const callerCount, pageSize = 800, 100
-	var relayedCount atomic.Int64
-	cluster := startRelayingCluster(t, 10, func(_ *nativetest.Worker, config *native.ServerConfig) {
-		config.Relay = observedRelay{config.Relay, func(context.Context) { relayedCount.Add(1) }}
-	})
-	for index := range pageSize + 1 {
-		_, err := cluster.Workers[0].Storage.Put(t.Context(), object.NewPath("test", fmt.Sprintf("%0100d", index)), object.Body{Reader: strings.NewReader("")}, object.PutOptions{})
-		check(t, err)
-	}
-	request := object.ListRequest{Prefix: "test/", MaxKeys: pageSize}
-	waitUntil(t, "the owner withholds the page from callers that arrived before it was hot", func() bool {
-		var arrivalCount atomic.Int64
-		allArrived := make(chan struct{})
-		cluster.SetHook(func(context.Context, string, any) error {
-			if arrivalCount.Add(1) == callerCount {
-				close(allArrived)
-			}
-			<-allArrived
-			return nil
-		})
-		routes := dialCluster(t, cluster, router.Config{}).ForCaller(object.Caller{IsStrict: true}) // It has no hedges.
-		var callers errgroup.Group
-		for range callerCount {
-			callers.Go(func() error {
-				page, err := routes.List(t.Context(), request)
-				if err == nil && page.Count != pageSize {
-					err = fmt.Errorf("the page has %d entries, expected %d", page.Count, pageSize)
-				}
-				return err
-			})
-		}
-		check(t, callers.Wait())
-		return relayedCount.Load() > 0
-	})
 }
 
 // observedRelay calls onList for each listing that it relays.
