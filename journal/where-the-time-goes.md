@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+[many-machines](many-machines.md) has this table for later code.
+
 ## The question
 
 On one machine, a killed worker's cores go to the survivors, every round trip takes microseconds, and 72 workers are the most that fit.
