@@ -111,3 +111,5 @@ the protection makes the copy itself. The state is 16 paths and times. The code 
 of checkpoints that are themselves sampled. `rm -r` of one large directory takes no copy. Not covered: a delete through another client than the mount that gave the times, and an overwrite.
 
 `misordered-rotation` required that an older sibling got no copy, which this rule gives up. It now requires copies at three depths and after two renames, and none before the `stat` or inside the sampled directory.
+
+[A check](bugs/check-of-the-last-losses.md) found that the sampled directory can be the victim too, and extended the rule to its own files.

@@ -41,6 +41,9 @@ func (f *fileSystem) fillAttributes(n *node, path object.Path, out *gofuse.Attr)
 			out.Nlink = 0
 		}
 	}
+	if n.kind != directoryNode { // The time of a directory reaches a program only through readDirectoryTime.
+		f.sampledStats.recordExactTime(path, modifiedAt)
+	}
 	out.Blocks = (out.Size + 511) / 512
 	out.SetTimes(&modifiedAt, &modifiedAt, &modifiedAt)
 }

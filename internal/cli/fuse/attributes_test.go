@@ -127,6 +127,15 @@ func testTimeOfLargeDirectory(f fixture) {
 	f.runShell("tar --exclude='large-directory/*' -cf " + reference + " large-directory")
 }
 
+// The sample of the directory is from 2024 and lacks its newest file, so its time precedes that of the smaller directory.
+func testRotationOfLargeDirectoryKeepsCopy(f fixture) {
+	f = f.startMount()
+	f.put("small-directory/model", nil)
+	f.put("large-directory/~model", []byte("x"))
+	f.runShell(`rm "$(ls -dt small-directory large-directory | tail -n 1)/~model"`)
+	f.checkCopyCount("large-directory/~model", 1)
+}
+
 func testDeletionBeforeFirstStat(f fixture) {
 	f.put("d/kept", nil)
 	f.put("d/deleted", nil)
@@ -233,6 +242,7 @@ func TestTimesOfLargeDirectories(t *testing.T) {
 	}
 	f := startCluster(t, datasets...)
 	testTimeOfLargeDirectory(f)
+	testRotationOfLargeDirectoryKeepsCopy(f)
 	writer, reader := f.startMount(), f.startMount()
 	for _, step := range []string{"/step-9/", "/step-10/"} {
 		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) // Last-Modified is in seconds.

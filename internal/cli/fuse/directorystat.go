@@ -41,15 +41,21 @@ func (f *fileSystem) readDirectoryTime(directory object.Path, nodeID uint64, cal
 		return time.Time{}, err
 	}
 	if isComplete {
-		return f.directoryTimes.getTime(directory), nil
+		modifiedAt := f.directoryTimes.getTime(directory)
+		if !isRoot {
+			f.sampledStats.recordExactTime(directory, modifiedAt)
+		}
+		return modifiedAt, nil
 	}
-	f.sampledStats.record(directory, time.Now())
 	modifiedAt := f.directoryTimes.getRecentTime(directory)
 	for stream := range f.directories.all() {
 		if stream.nodeID == nodeID && stream.openerID == callerID {
 			stream.reportedAt.CompareAndSwap(0, modifiedAt)
 			modifiedAt = min(modifiedAt, stream.reportedAt.Load())
 		}
+	}
+	if !isRoot {
+		f.sampledStats.record(directory, time.Unix(0, modifiedAt), time.Now())
 	}
 	return time.Unix(0, modifiedAt), nil
 }

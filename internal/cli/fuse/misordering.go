@@ -10,7 +10,9 @@ import (
 
 // The time of a sampled directory has no proven order with any file or directory outside it, and the mount cannot see which
 // times a program compares, or when it acts on them. So a delete keeps a copy in the trash if the mount has reported such a time
-// since the file was written, for any directory that does not contain the file. See journal/mount-lookups.md.
+// since the file was written, for any directory that does not contain the file. That time also lags behind its stat, and the
+// directory can have changed in between. So its own files need a copy too if the mount has reported an exact time in that interval.
+// See journal/mount-lookups.md.
 
 const (
 	// misorderingSlack extends that to the files that are written just after the stat, as the rest of a checkpoint is.
@@ -24,6 +26,10 @@ const (
 type sampledStat struct {
 	directory object.Path
 	statAt    time.Time
+	// reportedAt is the time that the stat has returned.
+	reportedAt time.Time
+	// hasSeemedOlder is set once an exact time lies after reportedAt, or after that of an earlier stat.
+	hasSeemedOlder bool
 }
 
 // sampledStats has the last stat of each sampled directory. Its zero value is ready for use.
@@ -33,15 +39,35 @@ type sampledStats struct {
 	recent []sampledStat
 	// evictedStatAt is the latest statAt that has left recent.
 	evictedStatAt time.Time
+	// latestExactAt is the latest exact time that the mount has reported.
+	latestExactAt time.Time
 }
 
-func (s *sampledStats) record(directory object.Path, now time.Time) {
+func (s *sampledStats) record(directory object.Path, reportedAt, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.recent = slices.DeleteFunc(s.recent, func(stat sampledStat) bool { return stat.directory == directory })
-	if s.recent = append(s.recent, sampledStat{directory, now}); len(s.recent) > maxSampledStatCount {
+	added := sampledStat{directory, now, reportedAt, s.latestExactAt.After(reportedAt)}
+	if index := slices.IndexFunc(s.recent, func(stat sampledStat) bool { return stat.directory == directory }); index >= 0 {
+		added.hasSeemedOlder = added.hasSeemedOlder || s.recent[index].hasSeemedOlder
+		s.recent = slices.Delete(s.recent, index, index+1)
+	}
+	if s.recent = append(s.recent, added); len(s.recent) > maxSampledStatCount {
 		s.evictedStatAt = s.recent[0].statAt
 		s.recent = slices.Delete(s.recent, 0, 1)
+	}
+}
+
+// recordExactTime notes that a program gets modifiedAt as the time of a file, or of a directory that is not sampled.
+func (s *sampledStats) recordExactTime(path object.Path, modifiedAt time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if modifiedAt.After(s.latestExactAt) {
+		s.latestExactAt = modifiedAt
+	}
+	for index, stat := range s.recent {
+		if modifiedAt.After(stat.reportedAt) && !modifiedAt.After(stat.statAt) && !path.HasPrefix(stat.directory) {
+			s.recent[index].hasSeemedOlder = true
+		}
 	}
 }
 
@@ -51,7 +77,7 @@ func (s *sampledStats) needsCopy(file object.Path, modifiedAt time.Time) bool {
 	defer s.mu.Unlock()
 	earliestStatAt := modifiedAt.Add(-misorderingSlack)
 	return s.evictedStatAt.After(earliestStatAt) || slices.ContainsFunc(s.recent, func(stat sampledStat) bool {
-		return stat.statAt.After(earliestStatAt) && !file.HasPrefix(stat.directory)
+		return stat.statAt.After(earliestStatAt) && (stat.hasSeemedOlder || !file.HasPrefix(stat.directory))
 	})
 }
 
