@@ -277,7 +277,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 	w.mover.Connect(w.runtime, w.reads)
 	w.mover.Register(w.nativeServer)
 	pins.Connect(w.runtime)
-	preloader := preload.StartService(w.nativeServer, w.reads, w.cache, w.router, pins)
+	preloader := preload.StartService(w.nativeServer, w.reads, w.cache, w.router, pins, w.mover)
 	w.closers = append(w.closers, preloader.Close)
 	w.s3Server = s3server.New(s3server.Config{
 		Backend: w.router, Keys: config.Keys, Domains: config.S3Domains, TLS: config.ServerTLS, Overload: overloadController,

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/auth"
-	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
@@ -33,34 +32,40 @@ type CapacityResult struct {
 	AreReservesReduced bool
 }
 
-// getShare returns this worker's part of the ring's weight. Outside the ring it keeps the last one, so that a worker which
-// is draining or joining evicts nothing for that reason. The caller holds walkSlot.
-func (s *Service) getShare() float64 {
-	var ownWeight, totalWeight int
-	if current := s.workers.Ring(); current != nil {
-		for _, member := range current.Members {
-			if totalWeight += member.Weight; s.workers.GetRemote(member.Address) == nil {
-				ownWeight = member.Weight
+// ShareSource is implemented by rebalance.Service, which describes the methods.
+type ShareSource interface {
+	GetShare() (share float64, isOwned func(blockcache.Key) bool)
+	GetShareChanges() <-chan struct{}
+}
+
+// applyCapacityLocked needs walkSlot. Outside the ring a worker keeps its last share, so that one which is draining or joining
+// evicts nothing for that reason.
+func (s *Service) applyCapacityLocked(ctx context.Context) error {
+	if share, isOwned := s.shares.GetShare(); share > 0 {
+		if share < s.share {
+			if err := s.cache.DropUnowned(ctx, isOwned); err != nil {
+				return err
 			}
 		}
+		s.share = share
 	}
-	if ownWeight > 0 {
-		s.share = float64(ownWeight) / float64(totalWeight)
-	}
-	return s.share
+	return s.cache.SetCapacity(ctx, s.pins.policy.GetLatest().GetCapacityRules(), s.share)
 }
 
-// applyCapacityLocked needs walkSlot.
-func (s *Service) applyCapacityLocked(ctx context.Context) error {
-	return s.cache.SetCapacity(ctx, s.pins.policy.GetLatest().GetCapacityRules(), s.getShare())
-}
-
-// followRingPeriodically also applies the rules for the first time.
+// followRingPeriodically also applies the rules for the first time. A member that drains sends its blocks at once, so a ring
+// change does not wait for the ticker.
 func (s *Service) followRingPeriodically(ctx context.Context) {
-	for isFirst := true; isFirst || clock.Sleep(ctx, shareCheckInterval) == nil; isFirst = false {
+	ticker := time.NewTicker(shareCheckInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
 		if len(s.pins.policy.GetLatest().GetCapacityRules()) > 0 && s.walkSlot.Acquire(ctx, 1) == nil {
 			_ = s.applyCapacityLocked(ctx) // It fails only with ctx.
 			s.walkSlot.Release(1)
+		}
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		case <-s.shares.GetShareChanges():
 		}
 	}
 }

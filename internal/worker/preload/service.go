@@ -34,6 +34,7 @@ type Service struct {
 	cache   *blockcache.Cache
 	workers *router.Router
 	pins    *Pins
+	shares  ShareSource
 
 	getDiskStallTime func() time.Duration
 
@@ -42,7 +43,7 @@ type Service struct {
 	walkSlot *semaphore.Weighted
 	// appliedPrefixes are the pins of the cache. walkSlot guards them.
 	appliedPrefixes []object.Path
-	// share is the last result of getShare. walkSlot guards it.
+	// share is the part of each quota and reserve that the cache has. walkSlot guards it.
 	share float64
 	// searchedRefusalCount is the cache's count of refused pins at the last search for deleted objects.
 	searchedRefusalCount atomic.Int64
@@ -53,10 +54,10 @@ type Service struct {
 
 // StartService adds the calls to server, before Serve, and starts polling the pins. cache has those of pins.
 func StartService(
-	server *native.Server, reads *datapath.Service, cache *blockcache.Cache, workers *router.Router, pins *Pins,
+	server *native.Server, reads *datapath.Service, cache *blockcache.Cache, workers *router.Router, pins *Pins, shares ShareSource,
 ) *Service {
 	s := &Service{
-		reads: reads, cache: cache, workers: workers, pins: pins, loadSlots: semaphore.NewWeighted(loadSlots),
+		reads: reads, cache: cache, workers: workers, pins: pins, shares: shares, loadSlots: semaphore.NewWeighted(loadSlots),
 		walkSlot: semaphore.NewWeighted(1), appliedPrefixes: pins.GetPrefixes(), getDiskStallTime: cache.GetDiskStallTime, share: 1,
 	}
 	native.RegisterMethod(server, loadCall, auth.Read, withDiskTimeout(s, s.serveLoad))

@@ -59,9 +59,9 @@ type Service struct {
 	transferSources atomic.Pointer[transferSourceSet]
 	isDraining      atomic.Bool
 
-	ringChanged chan struct{}
-	stopJoins   context.CancelFunc
-	background  sync.WaitGroup
+	ringChanged, shareChanged chan struct{}
+	stopJoins                 context.CancelFunc
+	background                sync.WaitGroup
 
 	mutex   sync.Mutex
 	members []ring.Member
@@ -76,7 +76,7 @@ type Service struct {
 // Start returns a Service that runs until Close.
 func Start(config Config) *Service {
 	s := &Service{
-		Config: config, ringChanged: make(chan struct{}, 1), restartPass: func() {},
+		Config: config, ringChanged: make(chan struct{}, 1), shareChanged: make(chan struct{}, 1), restartPass: func() {},
 		offerSlots: semaphore.NewWeighted(backgroundBatchCount), missSlots: semaphore.NewWeighted(missBatchCount),
 		exportSlots: semaphore.NewWeighted(backgroundBatchCount + missBatchCount),
 	}
@@ -121,9 +121,11 @@ func (s *Service) SetRing(current *ring.Ring) {
 }
 
 func (s *Service) requestPass() {
-	select {
-	case s.ringChanged <- struct{}{}:
-	default:
+	for _, changed := range [...]chan struct{}{s.shareChanged, s.ringChanged} {
+		select {
+		case changed <- struct{}{}:
+		default:
+		}
 	}
 }
 
