@@ -5,9 +5,11 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"os/signal"
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -36,6 +38,9 @@ type Log struct {
 func OpenLog(path string, logger *slog.Logger) (*Log, error) {
 	if path == "" {
 		return nil, nil
+	}
+	if path == "-" { // By default, a write to standard output ends the process once the reader of its pipe has exited.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	}
 	l := &Log{path: path, logger: logger, stop: make(chan struct{}), done: make(chan struct{})}
 	l.warningLimit.Interval = time.Minute

@@ -15,9 +15,12 @@ import (
 // MaxKeyCount and MaxPrefixCount bound the names that one Meter counts apart.
 const MaxKeyCount, MaxPrefixCount = 64, 128
 
+// MaxPrefixLength is the limit on the bytes of a prefix with a row, its bucket included. Each scrape repeats the name eight times.
+const MaxPrefixLength = 160
+
 // The names that are no access key and no prefix.
 const (
-	// OtherName has the requests of the names past the bound, and those without a prefix that their key may use.
+	// OtherName has the requests of the names past the bounds, and those without a prefix that their key may use.
 	OtherName = "(other)"
 	// WorkerName has the store requests that no client waits for, such as refreshes.
 	WorkerName = "(worker)"
@@ -119,9 +122,13 @@ func (m *Meter) RecordStore(keyID string, path object.Path, counter Counter, cou
 }
 
 func (m *Meter) add(keyID string, path object.Path, counts *Counts) {
+	prefix := string(path.TopPrefix())
+	if len(prefix) > MaxPrefixLength {
+		prefix = ""
+	}
 	stripe := m.stripes.Get().(*uint32)
 	m.keys.add(keyID, *stripe, counts)
-	m.prefixes.add(string(path.TopPrefix()), *stripe, counts)
+	m.prefixes.add(prefix, *stripe, counts)
 	m.stripes.Put(stripe)
 }
 

@@ -2,10 +2,12 @@ package usage
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -14,6 +16,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/must"
 )
 
 func recordReads(m *Meter, path string, count int) {
@@ -43,6 +46,15 @@ func TestManyNamesAreBoundedAndLoseNoRequest(t *testing.T) {
 		if len(byName) != limit+1 || total[Requests] != writerCount*nameCount {
 			t.Errorf("%d names have %d requests, expected %d and %d", len(byName), total[Requests], limit+1, writerCount*nameCount)
 		}
+	}
+}
+
+func TestLongPrefixHasNoRow(t *testing.T) {
+	m, longest := NewMeter(nil), "b/"+strings.Repeat("x", MaxPrefixLength-3)+"/"
+	recordReads(m, longest+"file", 1)
+	recordReads(m, "b"+longest+"file", 2)
+	if _, byPrefix := m.GetCounts(); len(byPrefix) != 2 || byPrefix[longest][Requests] != 1 || byPrefix[OtherName][Requests] != 2 {
+		t.Errorf("the counts are %v, expected 1 request of the prefix of %d bytes and 2 others", byPrefix, MaxPrefixLength)
 	}
 }
 
@@ -110,6 +122,28 @@ func TestLogSurvivesRotationAndAnyKey(t *testing.T) {
 	err = json.Unmarshal(content, &line)
 	if decoded, _ := url.PathUnescape(line.Path); err != nil || decoded != key {
 		t.Errorf("the log has %q (%v), expected the path %q", content, err, key)
+	}
+}
+
+func TestLogToPipeWithoutReaderDropsLines(t *testing.T) {
+	const childVariable = "RINGCACHE_TEST_LOG_CHILD"
+	if os.Getenv(childVariable) != "" {
+		log := must.Get(OpenLog("-", slog.Default()))
+		m := NewMeter(log)
+		recordReads(m, "b/file", 1)
+		log.Close()
+		<-log.done
+		fmt.Fprintln(os.Stderr, "dropped lines:", m.CountDroppedLogLines())
+		return
+	}
+	reader, writer, err := os.Pipe()
+	must.Get(0, errors.Join(err, reader.Close()))
+	defer writer.Close()
+	var output strings.Builder
+	child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env, child.Stdout, child.Stderr = append(os.Environ(), childVariable+"=1"), writer, &output
+	if err := child.Run(); !strings.Contains(output.String(), "dropped lines: 1\n") {
+		t.Errorf("the process ended with %v and the output %q, expected 1 dropped line", err, output.String())
 	}
 }
 

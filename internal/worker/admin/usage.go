@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"maps"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -94,20 +93,18 @@ func (usageCollector) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (c usageCollector) Collect(metrics chan<- prometheus.Metric) {
-	send := func(name, help string, labels prometheus.Labels, value int64) {
-		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(c.namespace+"_"+name, help, nil, labels), prometheus.CounterValue, float64(value))
-	}
 	sendAll := func(subsystem, labelName string, byName map[string]usage.Counts) {
-		for name, counts := range labelCounts(byName, func(string) bool { return true }) {
-			for counter, metric := range usageMetrics {
-				labels := prometheus.Labels{labelName: name}
-				maps.Copy(labels, metric.labels)
-				send(subsystem+"_"+metric.name, metric.help, labels, counts[counter])
+		byLabel := labelCounts(byName, func(string) bool { return true })
+		for counter, metric := range usageMetrics {
+			description := prometheus.NewDesc(c.namespace+"_"+subsystem+"_"+metric.name, metric.help, []string{labelName}, metric.labels)
+			for label, counts := range byLabel {
+				metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(counts[counter]), label)
 			}
 		}
 	}
 	byKey, byPrefix := c.meter.GetCounts()
 	sendAll("key", "access_key", byKey)
 	sendAll("prefix", "prefix", byPrefix)
-	send("access_log_dropped_lines_total", "Requests that the access log lacks, because its disk was slow or failed.", nil, c.meter.CountDroppedLogLines())
+	description := prometheus.NewDesc(c.namespace+"_access_log_dropped_lines_total", "Requests that the access log lacks, because its disk was slow or failed.", nil, nil)
+	metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(c.meter.CountDroppedLogLines()))
 }
