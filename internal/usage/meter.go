@@ -5,6 +5,7 @@ package usage
 
 import (
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -91,17 +92,19 @@ type Request struct {
 	Duration                 time.Duration
 }
 
+// refusalStatuses are those of requests that can end before the check of their grant, and so can name any prefix.
+var refusalStatuses = []int{http.StatusBadRequest, http.StatusForbidden, http.StatusMethodNotAllowed, http.StatusNotImplemented}
+
 // Record counts and logs request.
 func (m *Meter) Record(request *Request) {
 	if m == nil {
 		return
 	}
 	counts, path := Counts{Requests: 1, SentBytes: request.SentBytes, ReceivedBytes: request.ReceivedBytes}, request.Path
-	isDenied := request.Status == http.StatusForbidden
-	if isDenied || request.Status == 0 || request.Status >= http.StatusInternalServerError {
+	if request.Status == http.StatusForbidden || request.Status == 0 || request.Status >= http.StatusInternalServerError {
 		counts[Errors] = 1
 	}
-	if isDenied || request.Status == http.StatusBadRequest || request.KeyID == UnauthenticatedName {
+	if slices.Contains(refusalStatuses, request.Status) || request.KeyID == UnauthenticatedName {
 		path = ""
 	}
 	m.add(request.KeyID, path, &counts)

@@ -58,6 +58,16 @@ func TestLongPrefixHasNoRow(t *testing.T) {
 	}
 }
 
+func TestRefusedRequestNamesNoPrefix(t *testing.T) {
+	m := NewMeter(nil)
+	for _, status := range []int{400, 403, 405, 501} {
+		m.Record(&Request{KeyID: "key", Path: "b/forbidden/file", Status: status})
+	}
+	if _, byPrefix := m.GetCounts(); len(byPrefix) != 1 || byPrefix[OtherName][Requests] != 4 {
+		t.Errorf("the counts are %v, expected 4 requests without a prefix", byPrefix)
+	}
+}
+
 func TestBusyNameReplacesOnlyAnIdleRow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := NewMeter(nil)
