@@ -177,7 +177,7 @@ func (c *Cache) TryGet(key Key, version object.Fingerprint, offset, length int) 
 
 // GetFromDisk is TryGet for the disk tier. It verifies the bytes that it returns.
 func (c *Cache) GetFromDisk(key Key, version object.Fingerprint, offset, length int) (Hit, bool) {
-	return c.readFromDisk(key, offset, length, true, func(r record) bool { return r.hasContent(version) })
+	return c.readFromQueueOrDisk(key, offset, length, true, func(r record) bool { return r.hasContent(version) })
 }
 
 // Peek returns the version that either tier holds for key. It does not count as an access.
@@ -185,7 +185,7 @@ func (c *Cache) Peek(key Key) (version object.Fingerprint, ok bool) {
 	if version, ok = c.PeekInMemory(key); ok {
 		return version, true
 	}
-	hit, ok := c.readFromDisk(key, 0, 0, false, func(record) bool { return true })
+	hit, ok := c.readFromQueueOrDisk(key, 0, 0, false, func(record) bool { return true })
 	if !ok {
 		return version, false
 	}
@@ -209,7 +209,7 @@ func (c *Cache) putInTiers(stored content, admission Admission, onReadable func(
 		onReadable()
 	}
 	if needsWrite {
-		c.putOnDisk(stored, admission, c.checkRequestTime(stored.header))
+		c.putOnDiskInOrder(stored, admission, c.checkRequestTime(stored.header))
 	}
 }
 

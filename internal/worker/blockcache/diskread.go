@@ -31,17 +31,23 @@ type diskRead struct {
 	chunksOffset int
 }
 
+// readFromQueueOrDisk is readFromDisk for a caller that needs the latest bytes, and not the state of a disk.
+func (c *Cache) readFromQueueOrDisk(key Key, offset, length int, isAccess bool, accept func(record) bool) (Hit, bool) {
+	hit, ok := c.writeQueue.find(key, offset, length)
+	if !ok {
+		return c.readFromDisk(key, offset, length, isAccess, accept)
+	}
+	if !accept(hit.header) {
+		hit.Owner.Release()
+		return Hit{}, false
+	}
+	return hit, true
+}
+
 // readFromDisk returns the verified header of the record for key, and length bytes of its data at offset, clamped to
 // the data. It returns false for a record that accept refuses. It removes a record that is damaged.
 // While any read of a disk hangs, every record of that disk is a miss.
 func (c *Cache) readFromDisk(key Key, offset, length int, isAccess bool, accept func(record) bool) (Hit, bool) {
-	if hit, ok := c.writeQueue.find(key, offset, length); ok {
-		if accept(hit.header) {
-			return hit, true
-		}
-		hit.Owner.Release()
-		return Hit{}, false
-	}
 	hash := key.hash()
 	for _, d := range c.disks {
 		if e, s, _ := d.acquire(hash, isAccess); s != nil {

@@ -159,7 +159,7 @@ func (c *Cache) Retain(key Key, version object.Fingerprint) bool {
 	defer hit.Owner.Release()
 	c.writeQueue.cancel(key.hash()) // The policy could reject that write, which would then replace this one.
 	if stored, check := c.getContent(hit); c.hasDisks() {
-		c.putOnDisk(stored, AdmitAlways, check)
+		c.putOnDiskInOrder(stored, AdmitAlways, check)
 	} else {
 		c.putInMemory(stored, AdmitAlways, check)
 	}

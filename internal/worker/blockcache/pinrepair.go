@@ -92,5 +92,5 @@ func (c *Cache) retryWrite(key Key) bool {
 		return true
 	}
 	stored, check := c.getContent(hit)
-	return c.putOnDisk(stored, AdmitAlways, check)
+	return c.putOnDiskInOrder(stored, AdmitAlways, check)
 }

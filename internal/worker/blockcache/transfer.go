@@ -26,7 +26,7 @@ func (c *Cache) Export(key Key, accept func(version object.Fingerprint) bool) (B
 func (c *Cache) findWhole(key Key, accept func(record) bool) (Hit, bool) {
 	e, s, _ := c.memory.acquire(key.hash(), false)
 	if s == nil {
-		return c.readFromDisk(key, 0, MaxBlockSize, false, accept)
+		return c.readFromQueueOrDisk(key, 0, MaxBlockSize, false, accept)
 	}
 	whole := c.memory.medium.readRecord(s, e)
 	if !accept(whole) {
@@ -44,6 +44,6 @@ func (c *Cache) Import(block *Block, isHot bool) {
 	} else if header := c.encodeHeader(block); header != nil {
 		c.writeQueue.cancel(block.hash())
 		c.memory.updateEntry(block.hash(), func(*entry) bool { return false }) // Peek must not find an older version
-		c.putOnDisk(content{header: header, data: block.Data}, AdmitByPolicy, c.checkRequestTime(header))
+		c.putOnDiskInOrder(content{header: header, data: block.Data}, AdmitByPolicy, c.checkRequestTime(header))
 	}
 }

@@ -92,7 +92,9 @@ func (t *tier) walk(ctx context.Context, match func(Key) bool, visit func(listed
 // Walk calls visit once for each cached block that match accepts. It takes time in proportion to the whole cache, and
 // can miss a block that is written or moved meanwhile. Of several disks, it skips those that hang.
 func (c *Cache) Walk(ctx context.Context, match func(Key) bool, visit func(Residence)) error {
-	_ = c.writeQueue.flush(ctx, diskQueueTimeout) // The blocks that still wait are found if the memory tier has them.
+	_ = c.writeQueue.flush(ctx, diskQueueTimeout)
+	// A block that still waits can reach a disk behind the walk of that disk.
+	queued := c.writeQueue.listBlocks()
 	var walked []*disk
 	isReported := func(key Key) bool {
 		return slices.ContainsFunc(walked, func(d *disk) bool {
@@ -103,6 +105,7 @@ func (c *Cache) Walk(ctx context.Context, match func(Key) bool, visit func(Resid
 	for _, d := range c.disks {
 		err := d.walk(ctx, match, func(found listedRecord) {
 			if _, isInMemory := c.memory.find(found.hash()); !isReported(found.Key) {
+				delete(queued, found.hash())
 				visit(Residence{Key: found.Key, DataLength: found.dataLength, IsInMemory: isInMemory, IsOnDisk: true, IsPinned: found.isPinned})
 			}
 		})
@@ -112,8 +115,13 @@ func (c *Cache) Walk(ctx context.Context, match func(Key) bool, visit func(Resid
 			return err
 		}
 	}
+	for hash, block := range queued {
+		if _, block.IsInMemory = c.memory.find(hash); match(block.Key) {
+			visit(block)
+		}
+	}
 	return c.memory.walk(ctx, match, func(found listedRecord) {
-		if !isReported(found.Key) {
+		if _, isQueued := queued[found.hash()]; !isQueued && !isReported(found.Key) {
 			visit(Residence{Key: found.Key, DataLength: found.dataLength, IsInMemory: true, IsPinned: found.isPinned})
 		}
 	})

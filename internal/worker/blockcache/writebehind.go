@@ -49,6 +49,7 @@ func (c *Cache) tryQueueWrite(stored content, admission Admission) bool {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.cancelLocked(key.hash()) // Another fetch can have queued a write since the caller's cancel.
 	if q.byteCount+int64(stored.getSize()) > byteLimit {
 		return false
 	}
@@ -65,17 +66,33 @@ func (c *Cache) tryQueueWrite(stored content, admission Admission) bool {
 
 func (c *Cache) runQueuedWrites() {
 	for write := c.writeQueue.startNext(); write != nil; write = c.writeQueue.startNext() {
-		// A response that contradicts the attributes finds them only in a tier, so they last only as long as the memory tier's.
-		e, ok := c.memory.find(write.stored.header.key().hash())
-		var check attributeCheck
-		if ok && e.slot == write.stored.buffer.slot && e.hasAttributes {
-			check = c.checkRequestTime(write.stored.header)
-		}
-		c.putOnDisk(write.stored, write.admission, check)
-		c.writeQueue.mutex.Lock()
-		c.writeQueue.removeLocked(write)
-		c.writeQueue.mutex.Unlock()
+		c.runQueuedWrite(write)
 	}
+}
+
+func (c *Cache) runQueuedWrite(write *queuedWrite) {
+	// A response that contradicts the attributes finds them only in a tier, so they last only as long as the memory tier's.
+	e, ok := c.memory.find(write.stored.header.key().hash())
+	var check attributeCheck
+	if ok && e.slot == write.stored.buffer.slot && e.hasAttributes {
+		check = c.checkRequestTime(write.stored.header)
+	}
+	c.putOnDisk(write.stored, write.admission, check)
+	c.writeQueue.mutex.Lock()
+	defer c.writeQueue.mutex.Unlock()
+	c.writeQueue.removeLocked(write)
+}
+
+// putOnDiskInOrder is putOnDisk outside the queue. It follows the started writes of the key, which would otherwise replace it.
+func (c *Cache) putOnDiskInOrder(stored content, admission Admission, check attributeCheck) bool {
+	key, q := stored.header.key(), &c.writeQueue
+	q.mutex.Lock()
+	ends := q.getStartedEndsLocked(func(other Key) bool { return other == key })
+	q.mutex.Unlock()
+	if len(ends) > 0 {
+		_ = waitForWrites(c.ctx, ends, diskQueueTimeout) // Another disk can take the block.
+	}
+	return c.putOnDisk(stored, admission, check)
 }
 
 // startNext returns nil if its caller is to stop writing.
@@ -104,10 +121,14 @@ func (q *writeQueue) removeLocked(write *queuedWrite) {
 	close(write.done)
 }
 
-// cancel precedes the storing of another record for hash. A write that has started can still follow it, which costs a miss.
+// cancel precedes the storing of another record for hash. A started write can still follow another queued one, which costs a miss.
 func (q *writeQueue) cancel(hash uint64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.cancelLocked(hash)
+}
+
+func (q *writeQueue) cancelLocked(hash uint64) {
 	if write := q.byHash[hash]; write != nil && write.element != nil {
 		q.removeLocked(write)
 	}
@@ -128,7 +149,7 @@ func (q *writeQueue) find(key Key, offset, length int) (Hit, bool) {
 }
 
 // discardMatching drops the waiting writes that match, and returns the ends of the started ones.
-func (q *writeQueue) discardMatching(match func(Key) bool) (ends []chan struct{}) {
+func (q *writeQueue) discardMatching(match func(Key) bool) []chan struct{} {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, write := range q.byHash {
@@ -136,6 +157,10 @@ func (q *writeQueue) discardMatching(match func(Key) bool) (ends []chan struct{}
 			q.removeLocked(write)
 		}
 	}
+	return q.getStartedEndsLocked(match)
+}
+
+func (q *writeQueue) getStartedEndsLocked(match func(Key) bool) (ends []chan struct{}) {
 	for write := range q.started {
 		if match(write.stored.header.key()) {
 			ends = append(ends, write.done)
@@ -145,6 +170,18 @@ func (q *writeQueue) discardMatching(match func(Key) bool) (ends []chan struct{}
 }
 
 func (q *writeQueue) discardAll() { q.discardMatching(func(Key) bool { return true }) }
+
+// listBlocks returns the queued blocks by the hashes of their keys.
+func (q *writeQueue) listBlocks() map[uint64]Residence {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	blocks := make(map[uint64]Residence, len(q.byHash))
+	for hash, write := range q.byHash {
+		key := write.stored.header.key()
+		blocks[hash] = Residence{Key: Key{key.Path.Clone(), key.Index}, DataLength: len(write.stored.data)}
+	}
+	return blocks
+}
 
 // flush returns once the writes that are in the queue have ended, or after timeout.
 func (q *writeQueue) flush(ctx context.Context, timeout time.Duration) error {
