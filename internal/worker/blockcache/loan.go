@@ -24,9 +24,14 @@ type Loan struct {
 	reservedBytes int64
 }
 
+// GetLoanSize returns the memory that a Loan for size bytes takes.
+func GetLoanSize(size int64) int64 {
+	return (size + MaxBlockSize - 1) / MaxBlockSize * int64(loanExtentSize)
+}
+
 // Borrow returns an empty Loan with room for size bytes, or nil. Like a written block, it evicts nothing that is in use.
 func (c *Cache) Borrow(size int64) *Loan {
-	t, byteCount := c.memory, (size+MaxBlockSize-1)/MaxBlockSize*int64(loanExtentSize)
+	t, byteCount := c.memory, GetLoanSize(size)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if c.loanedBytes.Load()+byteCount > c.getLoanLimit() || !t.evictUnusedLocked(byteCount) {

@@ -200,18 +200,18 @@ func (c *Cache) CheckResident(key Key, version object.Fingerprint) (isResident, 
 	return ok, isPinRefused
 }
 
-// GetPinnedMemory returns the lowest argument of SetMemoryLimit that evicts no pinned block.
+// GetPinnedMemory returns the lowest argument of SetMemoryLimit that evicts no pinned block and covers the loans, which no limit frees.
 func (c *Cache) GetPinnedMemory() int64 {
 	var pinnedCount int64 // Each disk gets an equal part of the memory.
 	for _, t := range c.lowestTiers {
 		pinnedCount = max(pinnedCount, t.pinnedCount.Load()*int64(len(c.lowestTiers)))
 	}
 	if pinnedCount == 0 {
-		return 0
+		return c.loanedBytes.Load()
 	}
 	// A segment of pinned blocks can have an eighth of other records.
 	if c.hasDisks() {
-		return pinnedCount*8/7*(indexEntryMemory+maxHistoryBytesPerEntry)*4/3 + memorySegmentCapacity
+		return pinnedCount*8/7*(indexEntryMemory+maxHistoryBytesPerEntry)*4/3 + memorySegmentCapacity + c.loanedBytes.Load()
 	}
 	return (c.memory.pinnedBytes.Load()+pinnedCount*pinnedEntryOverhead)*8/7 + c.memory.getExternalBytes() + 3*memorySegmentCapacity
 }

@@ -116,6 +116,9 @@ func TestLoanTakesOnlyUnusedMemoryAndKeepsItsBytes(t *testing.T) {
 	if cache.SetMemoryLimit(size); !cache.NeedsLoansBack() {
 		t.Error("NeedsLoansBack is false for a limit below the loan")
 	}
+	if minLimit := cache.GetPinnedMemory(); minLimit < size {
+		t.Errorf("GetPinnedMemory = %d, expected at least the %d bytes of the loan", minLimit, size)
+	}
 	if loan.Release(); cache.NeedsLoansBack() {
 		t.Error("NeedsLoansBack is true without a loan")
 	}

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/emulatortest"
 	"github.com/loxbridge/ringcache/internal/testkit/must"
@@ -11,14 +13,33 @@ import (
 	"github.com/loxbridge/ringcache/internal/worker/writecache"
 )
 
-func TestBodyIsResentFromItsLoan(t *testing.T) {
-	f, data := newFixture(t, emulatortest.Start(t)), streamedData[:2<<20-1]
+func newLendingFixture(t *testing.T) (*fixture, *blockcache.Cache) {
+	f := newFixture(t, emulatortest.Start(t))
 	cache := must.Get(blockcache.Open(blockcache.Config{MemoryLimit: 64 << 20}))
-	defer cache.Close()
+	t.Cleanup(cache.Close)
 	f.config.Cache = writecache.New(writecache.Config{
 		Cache: cache, Workers: ringlessWorkers{}, Address: "self", Directory: t.TempDir(), StagingLimit: 64 << 20,
 	})
-	defer f.config.Cache.Close()
+	t.Cleanup(f.config.Cache.Close)
+	return f, cache
+}
+
+func TestLoanBudgetCountsWholeExtents(t *testing.T) {
+	const budget, size = 5 << 20, 1<<20 + 1
+	f, cache := newLendingFixture(t)
+	f.loanMemory = semaphore.NewWeighted(budget)
+	idleBytes := cache.GetStats().Memory.UsedBytes
+	for loan := f.borrowSpoolMemory(size); loan != nil; loan = f.borrowSpoolMemory(size) {
+		t.Cleanup(loan.Release)
+	}
+	if loanedBytes := cache.GetStats().Memory.UsedBytes - idleBytes; loanedBytes > budget || loanedBytes < budget/2 {
+		t.Errorf("the uploads borrowed %d bytes, expected most of their budget of %d and no more", loanedBytes, budget)
+	}
+}
+
+func TestBodyIsResentFromItsLoan(t *testing.T) {
+	f, cache := newLendingFixture(t)
+	data := streamedData[:2<<20-1]
 	idleBytes, attemptCount := cache.GetStats().Memory.UsedBytes, 0
 	f.config.Store = observingStore{resendingStore{f.config.Store}, func() {
 		if attemptCount++; cache.GetStats().Memory.UsedBytes-idleBytes < int64(len(data)) {

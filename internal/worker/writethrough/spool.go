@@ -87,7 +87,7 @@ func (w *Writer) newSpool(body object.Body, hasTrailer bool) (*spool, error) {
 		s.checksum = s.algorithm.NewHash()
 	}
 	if loan := w.borrowSpoolMemory(body.Size); loan != nil {
-		s.destination, s.content, s.release, s.endLoan = loan, loan, loan.Release, func() { w.loanMemory.Release(body.Size) }
+		s.destination, s.content, s.release, s.endLoan = loan, loan, loan.Release, func() { w.loanMemory.Release(blockcache.GetLoanSize(body.Size)) }
 	} else if budget := w.acquireSpoolMemory(body.Size); budget != nil {
 		memory := spoolBuffers.Get()
 		memory.B = slices.Grow(memory.B, int(body.Size))
@@ -109,12 +109,13 @@ func (w *Writer) newSpool(body object.Body, hasTrailer bool) (*spool, error) {
 
 // borrowSpoolMemory returns memory of the block cache, or nil. An upload cannot return it early, so it has a budget too.
 func (w *Writer) borrowSpoolMemory(size int64) *blockcache.Loan {
-	if size > maxMemorySpoolSize || !w.loanMemory.TryAcquire(size) {
+	loanSize := blockcache.GetLoanSize(size)
+	if size > maxMemorySpoolSize || !w.loanMemory.TryAcquire(loanSize) {
 		return nil
 	}
 	loan := w.config.Cache.Borrow(size)
 	if loan == nil {
-		w.loanMemory.Release(size)
+		w.loanMemory.Release(loanSize)
 	}
 	return loan
 }
