@@ -34,9 +34,13 @@ func TestLowerLimitReturnsPagesToTheKernel(t *testing.T) {
 			cache := openCache(t, Config{MemoryLimit: configuredLimit})
 			cache.SetMemoryLimit(64 * mebibyte)
 			putBlocks(cache, "files", 72*mebibyte/size, size)
-			for _, limit := range []int64{64 * mebibyte, 40 * mebibyte} {
+			for _, limit := range []int64{64 * mebibyte, 40 * mebibyte, 16 * mebibyte} {
 				cache.SetMemoryLimit(limit)
-				if resident := countResidentBytes(t, cache); resident > limit || resident < limit*3/4 {
+				minResident := limit * 3 / 4
+				if cache.slotPool.hasHugePages() && limit == 16*mebibyte { // The reserve for open segments is half of this limit.
+					minResident = (limit - cache.slotPool.getReservedBytes()) * 3 / 4
+				}
+				if resident := countResidentBytes(t, cache); resident > limit || resident < minResident {
 					t.Errorf("blocks of %d bytes: %d bytes are resident under a limit of %d (configured: %d)", size, resident, limit, configuredLimit)
 				}
 			}
