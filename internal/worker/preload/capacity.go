@@ -43,7 +43,7 @@ type ShareSource interface {
 func (s *Service) applyCapacityLocked(ctx context.Context) error {
 	if share, isOwned := s.shares.GetShare(); share > 0 {
 		if share < s.share {
-			if err := s.cache.DropUnowned(ctx, isOwned); err != nil {
+			if err := s.cache.DropUnowned(ctx, share/s.share, isOwned); err != nil {
 				return err
 			}
 		}

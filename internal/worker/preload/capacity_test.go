@@ -34,15 +34,17 @@ func (s evenShare) GetShare() (float64, func(blockcache.Key) bool) {
 
 func TestLowerShareKeepsTheWorkersOwnBlocks(t *testing.T) {
 	const blockCount, blockSize, workerCount = 120, 64 << 10, 3
-	policy := fixedPolicy{content: fmt.Sprintf(`{"format_version":3,"rules":{"b/pinned/":{"pin":true,"quota_bytes":%d},"b/limited/":{"quota_bytes":%[1]d}}}`,
-		2*blockCount*blockSize)}
+	policy := fixedPolicy{content: fmt.Sprintf(`{"format_version":3,"rules":{"b/pinned/":{"pin":true,"quota_bytes":%d},"b/limited/":{"quota_bytes":%[1]d},
+		"b/reserved/":{"reserve_bytes":%[1]d},"b/ample/":{"quota_bytes":%d}}}`, 2*blockCount*blockSize, 4*blockCount*blockSize)}
 	cache := must.Get(blockcache.Open(blockcache.Config{MemoryLimit: 128 << 20}))
 	s := &Service{cache: cache, pins: LoadPins(t.Context(), policy, "", slog.Default()), shares: evenShare{workerCount: 1}, share: 1}
 	must.Get(0, s.applyCapacityLocked(t.Context()))
 	must.Get(0, cache.SetPinnedPrefixes(t.Context(), s.pins.GetPrefixes()))
 	const ownedCount = blockCount / workerCount
 	expectedCounts := map[object.Path][3]int{
-		"b/pinned/file": {0, ownedCount, 0}, "b/limited/file": {ownedCount, 0, 0}, "b/other/file": {ownedCount, 0, blockCount - ownedCount},
+		"b/pinned/file": {0, ownedCount, 0}, "b/limited/file": {ownedCount, 0, 0}, "b/reserved/file": {ownedCount, 0, 0},
+		// These still serve if a joiner fails.
+		"b/ample/file": {ownedCount, 0, blockCount - ownedCount}, "b/other/file": {ownedCount, 0, blockCount - ownedCount},
 	}
 	for path := range expectedCounts {
 		for index := range blockCount {
