@@ -31,6 +31,8 @@ type viewCluster struct {
 	callCount, redirectCount, answerCount atomic.Int32
 	// isBusy means that no read loop can use the views.
 	isBusy atomic.Bool
+	// lateAnswerCount is the number of further stats that the view server answers too late to count as prompt.
+	lateAnswerCount atomic.Int32
 }
 
 var testListing = object.ListRequest{Prefix: "test/", MaxKeys: 10}
@@ -73,6 +75,9 @@ func (v workerViews) StatInViews(path object.Path, _ object.Caller, isOwner bool
 	v.callCount.Add(1)
 	if err := v.findRedirect(); err != nil {
 		return object.Fingerprint{}, true, err
+	}
+	if v.lateAnswerCount.Add(-1) >= 0 {
+		time.Sleep(30 * time.Millisecond)
 	}
 	info, err := v.Store.Head(context.Background(), path)
 	return info.Fingerprint, true, err
@@ -273,5 +278,19 @@ func TestBatchTakesADetourAroundAPausedOwner(t *testing.T) {
 	}
 	if c.routes.IsUnreachable(c.owner.Member.Address) {
 		t.Error("the batch has waited until the connection to its owner timed out")
+	}
+}
+
+// Without a second detour, the batch's call for hits would wait until its connection times out.
+func TestBatchRepeatsALateDetourAroundAPausedOwner(t *testing.T) {
+	c, paths := startViewCluster(t), []object.Path{testPath}
+	c.lateAnswerCount.Store(1)
+	_, err := c.routes.StatBatch(t.Context(), paths)
+	check(t, err)
+	c.owner.Proxy.SetSilent(true)
+	_, err = c.routes.StatBatch(t.Context(), paths)
+	check(t, err)
+	if count := c.answerCount.Load(); count < 3 {
+		t.Errorf("the view server has answered %d stats, expected at least two for the batch and one for its path", count)
 	}
 }

@@ -17,6 +17,8 @@ const (
 	// A hedge that does not end its call takes hedgeCost prompt answers of owners to repay. An overloaded ring and a cold
 	// dataset have few of those, and two round trips seldom overtake one there, so they get few hedges.
 	hedgeCost, maxHedgeDebt = 20, 32 * hedgeCost
+	// A detour that is not prompt shows a slow owner if that has been silent for silenceFactor times its latency.
+	silenceFactor = 2
 )
 
 // hedgeEffect is what the answer of a hedge does to its call.
@@ -42,6 +44,9 @@ type hedgedCall struct {
 	// answerCount is that of called at the start.
 	answerCount uint32
 	effect      hedgeEffect
+	// lateAt is the time of the first attempt at a hedge. hasBorrowed means that hedgeDebt has its cost, which covers all attempts.
+	lateAt      clock.Time
+	hasBorrowed bool
 
 	mutex sync.Mutex
 	// query can alias the caller's buffer until startHedge has cloned it.
@@ -114,40 +119,54 @@ func (c *hedgedCall) startHedge() {
 		defer c.mutex.Unlock()
 		c.cancelLocked(c.Context.Err())
 	})
-	c.query = c.query.clone()
+	c.query, c.lateAt = c.query.clone(), clock.Now()
 	c.mutex.Unlock()
 	c.runHedge(hedgeDelay)
 }
 
-// runHedge tries again after retryDelay if the router has too many hedges, since those of a burst are soon repaid.
+// runHedge calls tryHedge until that is done, with pauses that start at about retryDelay.
 func (c *hedgedCall) runHedge(retryDelay time.Duration) {
+	if !c.tryHedge() {
+		time.AfterFunc(retryDelay/2+rand.N(retryDelay), func() { c.runHedge(min(2*retryDelay, maxBackoff)) })
+	}
+}
+
+// tryHedge is not done if the router has too many hedges, since those of a burst are soon repaid. Nor is it if the owner is
+// still silent after a detour that was too slow, since one stall of this process would otherwise end all hedging.
+func (c *hedgedCall) tryHedge() (isDone bool) {
 	r := c.router
 	c.mutex.Lock()
 	isFinished := c.isFinished
 	c.mutex.Unlock()
 	if isFinished {
-		return
+		return true
 	}
-	if !r.hedgeDebt.tryBorrow() {
-		time.AfterFunc(retryDelay/2+rand.N(retryDelay), func() { c.runHedge(min(2*retryDelay, maxBackoff)) })
-		return
+	if c.hasBorrowed = c.hasBorrowed || r.hedgeDebt.tryBorrow(); !c.hasBorrowed {
+		return false
 	}
 	startedAt := clock.Now()
 	answer, ok := r.takeDetour(r.ctx, c.hash, &c.query)
-	isPrompt := clock.Now().Sub(startedAt) < hedgeDelay
+	latency := clock.Now().Sub(startedAt)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	isPrompt, isSilent := latency < hedgeDelay, c.called.answerCount.Load() == c.answerCount
 	if !ok || c.isFinished {
-		return
+		return !isSilent || latency < detourCallTimeout
 	}
-	if isPrompt && c.called.answerCount.Load() == c.answerCount {
+	if isPrompt && isSilent {
 		c.slowSince = startedAt.Add(-hedgeDelay)
 	}
-	if c.effect == endsCall || (c.effect == endsSilentCall && c.slowSince != 0) {
-		c.answer = &answer
-		c.cancelLocked(context.Canceled)
-		r.hedgeDebt.repay(hedgeCost)
+	isOwnerSlower := isSilent && (isPrompt || silenceFactor*latency < startedAt.Sub(c.lateAt))
+	switch {
+	case c.effect == keepsCall:
+		return true
+	case c.effect == endsSilentCall && !isOwnerSlower:
+		return !isSilent
 	}
+	c.answer = &answer
+	c.cancelLocked(context.Canceled)
+	r.hedgeDebt.repay(hedgeCost)
+	return true
 }
 
 // finish returns the hedge's answer, or nil. err is the result of the call, and isMiss means that the owner has waited
