@@ -8,11 +8,13 @@ import (
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
+	"github.com/loxbridge/ringcache/internal/usage"
 )
 
 func TestRefusedMissFailsAlone(t *testing.T) {
-	ctx := t.Context()
+	ctx, meter := t.Context(), usage.NewMeter(nil)
 	cluster := nativetest.Start(t, 1, func(_ *nativetest.Worker, config *native.ServerConfig) {
+		config.Usage = meter
 		config.RefuseMiss = func(path object.Path, _ object.Caller, _ clock.Time) error {
 			if path == "test/admitted" {
 				return nil
@@ -32,5 +34,8 @@ func TestRefusedMissFailsAlone(t *testing.T) {
 		} else if !errors.Is(err, object.ErrThrottled) {
 			t.Errorf("the stat of %s returned %v, expected ErrThrottled", path, err)
 		}
+	}
+	if byKey, _ := meter.GetCounts(); byKey[nativetest.Unrestricted.KeyID][usage.Errors] != 1 {
+		t.Errorf("the usage by key is %v, expected one error of %s", byKey, nativetest.Unrestricted.KeyID)
 	}
 }
