@@ -21,7 +21,12 @@ type relayScript struct {
 
 func newRelayScript(t *testing.T) *relayScript {
 	t.Helper()
-	s := &relayScript{script: newScript(t, policy.MinRelayedServerCount+2), messageCounts: map[string]int{}}
+	return wrapRelayScript(newScript(t, policy.MinRelayedServerCount+2))
+}
+
+func wrapRelayScript(base *script) *relayScript {
+	base.t.Helper()
+	s := &relayScript{script: base, messageCounts: map[string]int{}}
 	s.owner = s.workers[len(s.workers)-1]
 	for _, viewServer := range s.workers[1 : policy.MinRelayedServerCount+1] {
 		directory := s.findDirectoryServedBy(viewServer)
@@ -147,4 +152,22 @@ func TestScriptBulletinExcludesOwnerWithPendingRecall(t *testing.T) {
 	release()
 	s.wait(4 * time.Second)
 	s.expectExpiry(writtenAt)
+}
+
+// The owner of the nested key keeps its replica, so a sync by a worker that has only bulletins must still reach the view server.
+func TestScriptBulletinWithdrawsViewAfterItsRecalls(t *testing.T) {
+	c := newProductionConfig(policy.MinRelayedServerCount + 2)
+	c.node.StorePageSize = rulePageSize
+	relayed := wrapRelayScript(startScript(t, 1, c))
+	s := &ruleScript{script: relayed.script, viewServer: relayed.workers[1], owner: relayed.workers[2], directory: relayed.directories[0]}
+	s.key, s.nested = s.addKeyOwnedBy(s.directory+"a", s.owner), s.addKeyOwnedBy(s.directory+"nested/", s.owner)
+	s.putDirectly(s.key, s.nested)
+	release := relayed.holdRefresh()
+	release()
+	s.wait(settleTime)
+	s.expectStoreRequests(0, s.key)
+	repair := s.dropRecalls()
+	s.closeView()
+	s.wait(2 * time.Second)
+	s.statDuringNestedSync(relayed.owner, repair)
 }

@@ -34,3 +34,18 @@ func (p *backlogProbe) measureBacklog(queue *eventQueue) time.Duration {
 	}
 	return wait
 }
+
+// newLoadDelayMeter returns the MeasureLoadDelay of a new incarnation. One whose predecessor was slow gets no grace period.
+func (r *Runtime) newLoadDelayMeter(wasSlow bool) func() time.Duration {
+	var probe backlogProbe
+	return func() time.Duration {
+		if isNew := probe.graceEndsAt.IsZero() || r.node.Network.Settled == nil; isNew && !wasSlow {
+			probe.restartGrace()
+		}
+		backlog := probe.measureBacklog(&r.queue)
+		if measure := r.config.Node.Membership.MeasureLoadDelay; measure != nil {
+			return max(measure(), backlog)
+		}
+		return backlog
+	}
+}

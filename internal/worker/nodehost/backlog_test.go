@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/loxbridge/ringcache/internal/ring"
 )
 
 func TestBacklogCountsOnlyLongWaits(t *testing.T) {
@@ -44,5 +46,38 @@ func TestBacklogOfAJoinerCountsAfterTheGracePeriod(t *testing.T) {
 				t.Errorf("the backlog is %v, expected %v", actual, expected)
 			}
 		}
+	})
+}
+
+func TestGracePeriodStartsWithTheJoinAndExemptsOnlyTheBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const diskDelay = time.Second
+		var config Config
+		config.Node.Membership.MeasureLoadDelay = func() time.Duration { return diskDelay }
+		r, release := New(config), make(chan struct{})
+		defer r.Close()
+		defer close(release)
+		r.queue.push(routine, func() { <-release })
+		synctest.Wait()
+		measureNew, measureSlow, startedAt := r.newLoadDelayMeter(false), r.newLoadDelayMeter(true), time.Now()
+		measureNew()
+		measureSlow()
+		expectDelays := func(situation string, hasGrace bool) {
+			backlog := time.Since(startedAt)
+			expected := backlog
+			if hasGrace {
+				expected = diskDelay
+			}
+			if actual, actualOfSlow := measureNew(), measureSlow(); actual != expected || actualOfSlow != backlog {
+				t.Errorf("%s, the delay is %v, and %v after slowness, expected %v and %v", situation, actual, actualOfSlow, expected, backlog)
+			}
+		}
+		time.Sleep(2 * joinGracePeriod)
+		expectDelays("before a late join", true)
+		r.node.Network.Settled = new(ring.Ring)
+		time.Sleep(joinGracePeriod - time.Second)
+		expectDelays("within the grace period", true)
+		time.Sleep(time.Second)
+		expectDelays("after the grace period", false)
 	})
 }

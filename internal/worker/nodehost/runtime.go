@@ -127,17 +127,7 @@ func (r *Runtime) createNode() {
 	if r.node != nil {
 		config.Membership.Previous = r.node.Membership.GetStatus()
 	}
-	var probe backlogProbe
-	config.Membership.MeasureLoadDelay = func() time.Duration {
-		if isNew := probe.graceEndsAt.IsZero() || r.node.Network.Settled == nil; isNew && config.Membership.Previous.SlowCount == 0 {
-			probe.restartGrace()
-		}
-		backlog := probe.measureBacklog(&r.queue)
-		if measure := r.config.Node.Membership.MeasureLoadDelay; measure != nil {
-			return max(measure(), backlog)
-		}
-		return backlog
-	}
+	config.Membership.MeasureLoadDelay = r.newLoadDelayMeter(config.Membership.Previous.SlowCount > 0)
 	config.OnImmutableChange = (*host)(r).logImmutableChange
 	r.node = node.New(config, (*host)(r))
 	r.node.SetPinnedPrefixes(r.pinnedPrefixes)

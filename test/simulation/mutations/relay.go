@@ -8,4 +8,6 @@ var relayMutations = []mutation{
 		"held.Age = now.Sub(held.createdAt)", ""),
 	removeRule("R1 A bulletin ages from its request", "protocol/coherence/relay.go",
 		"sentAt.Add(-received.Age)", "rl.network.Now().Add(-received.Age)"),
+	removeRule("R11 A bulletin withdraws a view only after its recalls", "protocol/coherence/renewal.go",
+		"!ok { // R11", "!ok || v.node == nil {"),
 }
