@@ -39,7 +39,7 @@ func TestTrash(t *testing.T) {
 	runInOrder(t, cluster,
 		testCase{"a burst of deletes costs no lease", checkTrashBurstKeepsLeases},
 		testCase{"a crash during the copy destroys nothing", checkCrashDuringTrashCopy},
-		testCase{"a restore that was applied before a crash succeeds", checkCrashAfterRestore},
+		testCase{"a restore that was applied before a crash succeeds, or is not reported as rejected", checkCrashAfterRestore},
 	)
 }
 
@@ -158,22 +158,38 @@ func checkCrashAfterRestore(f *fixture) {
 		f.router.RequestRefresh()
 		return !slices.ContainsFunc(f.router.Ring().Members, func(member ring.Member) bool { return !f.findWorker(member.Address).IsRunning() })
 	})
-	f.store.Put("file", "content")
-	f.native.Delete("file")
-	c, hold := clustertest.Dial(f.T, f.cluster), f.holdResponse("CopyObject")
-	waitForRestore := storetest.Start(func() (client.TrashEntry, error) {
-		return c.RestoreFromTrash(f.ctx, f.store.Path("file"), client.RestoreOptions{})
-	})
-	hold.Wait(1)
-	storetest.WaitUntil(f.T, "the store has the restored object", func() bool {
-		_, err := f.store.Backend.Head(f.ctx, f.store.Path("file"))
-		return err == nil
-	})
+	// The restore of replacedKey is applied too, but its repetition cannot know that.
+	replacedKey := "replaced"
+	for index := 0; f.router.Ring().GetOwner(f.store.Path(replacedKey).Hash()).ID != f.router.Ring().GetOwner(f.store.Path("file").Hash()).ID; index++ {
+		replacedKey = fmt.Sprint("replaced", index)
+	}
+	c := clustertest.Dial(f.T, f.cluster)
+	startRestore := func(key string) (hold storetest.InjectedFault, wait func() (client.TrashEntry, error)) {
+		f.store.Put(key, "content")
+		f.native.Delete(key)
+		hold = f.holdResponse("CopyObject")
+		wait = storetest.Start(func() (client.TrashEntry, error) {
+			return c.RestoreFromTrash(f.ctx, f.store.Path(key), client.RestoreOptions{})
+		})
+		hold.Wait(1)
+		storetest.WaitUntil(f.T, "the store has the restored object", func() bool {
+			_, err := f.store.Backend.Head(f.ctx, f.store.Path(key))
+			return err == nil
+		})
+		return hold, wait
+	}
+	hold, waitForRestore := startRestore("file")
+	replacedHold, waitForReplaced := startRestore(replacedKey)
+	f.store.Put(replacedKey, "CONTENT")
 	f.killOwner("file")
 	_, err := waitForRestore()
+	_, replacedErr := waitForReplaced()
 	hold.Remove()
+	replacedHold.Remove()
 	f.check(err)
 	f.native.ExpectContent("file", "content")
+	f.native.ExpectError("the restore whose result was replaced", replacedErr, object.ErrInternal)
+	f.store.ExpectContent(replacedKey, "CONTENT")
 }
 
 func checkCrashDuringTrashCopy(f *fixture) {

@@ -309,7 +309,7 @@ func testPinsWithZoneCopies(f *fixture) {
 
 func TestZoneStaysWarmThroughRingChanges(t *testing.T) {
 	longtest.Require(t)
-	f := newFixture(t, startZonedCluster(t, 9))
+	f := newFixture(t, startZonedCluster(t, 9, "--log-level=debug"))
 	data := f.addZoneData()
 	routes, session := f.dialInZone(0)
 	data.read(session)
@@ -327,7 +327,9 @@ func TestZoneStaysWarmThroughRingChanges(t *testing.T) {
 	f.check(err)
 	f.check(joiner.WaitUntilReady(f.ctx))
 	storetest.WaitUntil(t, "the client knows the joiner", func() bool { routes.RequestRefresh(); return len(routes.Ring().Members) == 9 })
-	time.Sleep(deliveryDelay) // for the announcements of the transfer sources
+	for _, source := range f.cluster.Workers[1:9] { // This does not wait for their blocks.
+		clustertest.WaitForLog(t, source.Process, `first announcement to a recipient of blocks" recipient=`+joiner.NativeAddress)
+	}
 	expectNoFetch("a join in the zone")
 
 	for _, worker := range f.cluster.Workers {

@@ -155,7 +155,9 @@ func (p *pass) startAnnouncing(ctx context.Context) (stop func()) {
 	var announcers sync.WaitGroup
 	for _, r := range p.getRecipients() {
 		announcers.Go(func() {
-			for p.sendOffer(ctx, r, offer{}); clock.Sleep(ctx, announcementInterval) == nil; {
+			p.sendOffer(ctx, r, offer{})
+			p.Logger.Debug("ended the first announcement to a recipient of blocks", "recipient", r.Address, "has_failed", r.hasFailed.Load())
+			for clock.Sleep(ctx, announcementInterval) == nil {
 				p.sendOffer(ctx, r, offer{})
 			}
 		})

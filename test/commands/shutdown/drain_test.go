@@ -1,8 +1,10 @@
 package shutdown
 
 import (
+	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
@@ -42,7 +44,9 @@ func TestIdleClientFindsTheRingThroughADrainedWorker(t *testing.T) {
 	clustertest.RequireNoError(t, err)
 	clustertest.RequireNoError(t, added.WaitUntilReady(t.Context()))
 	clustertest.RunCommand(t, cluster, "drain", cluster.Workers[0].NativeAddress)
-	clustertest.RequireNoError(t, idle.SyncPath(t.Context(), "sample/file", true))
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	clustertest.RequireNoError(t, idle.SyncPath(ctx, "sample/file", true))
 }
 
 func TestKnownIssueEvictMissesWorkerOutsideRing(t *testing.T) {
