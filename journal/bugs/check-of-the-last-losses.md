@@ -31,6 +31,8 @@ After a second `stat` of the directory, later times are compared only with that 
 | MinIO: the rename of 20 MB, and the delete and restore of a multipart object | Equal bytes. MinIO enforces conditions on the source, so only the tests cover a store that does not. |
 | `evict` on an unused tier, which is then used again | No byte or key of the prefix remains. The other prefix takes no GET. The command prints `evicted 0 B`. |
 | The new mount, end-to-end and unit tests, 20 times each with the race detector | No test failed. One start failed to compile, because the build cache was pruned under it. |
+| 31 of the 119 reproductions of earlier bugs: all 19 of the mount, and 12 mostly on moves and guards | All hold. |
+| `ringcache bench` on three workers of 1 GiB | No error and no wrong answer |
 
 `TestReadAhead/cold-files-of-several-blocks` required every first block within the lookup's 1 s. It now repeats its round until one has the expected counts, and still fails on the earlier build.
 
