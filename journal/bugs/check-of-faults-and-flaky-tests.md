@@ -33,6 +33,17 @@ The repetitions borrow no more from the budget of hedges. `TestBatchRepeatsALate
 **Left:** once its owner is unreachable, a request takes one detour, and then waits for the takeover. The older test has no takeover, so it fails if that detour takes over 150 ms.
 With `-race` on a quarter of a busy core, 4 of 8 processes waited like that, or at least did not finish; on four cores none did. Further detours could delay the request after a takeover, and were not tried.
 
+## Two tests of zones failed on a busy machine
+
+Both failed in one full run at a load average of 150. Neither injects a fault, their assertions are unchanged, and the changes have had no second reader.
+
+| Test | Cause | Reproduced by | Change |
+|---|---|---|---|
+| `TestZoneLocalReads`, a second zone's read | It took over 30 s, so metadata expired. A small file that the zone lacks then takes one GET, by design, although another zone has its bytes. | A pause of 31 s before that read | A staleness bound of 10 minutes |
+| `TestZoneFillFromStore` | Hits over 50 ms were hedged, and the zone's only worker has its second choice in another zone. | Thresholds of microseconds: 4 of 4 failed, and none of 4 after the change | Two workers in each zone |
+
+A hedge can still fetch from the store, so the tests that allow no store bytes can fail if hits keep taking over 50 ms.
+
 ## The audit
 
 Four cores of a machine with a load average of 100 to 160, one run each.

@@ -105,7 +105,8 @@ func (f *fixture) runOnData(arguments ...string) {
 
 func TestZoneLocalReads(t *testing.T) {
 	longtest.Require(t)
-	runInOrder(t, startZonedCluster(t, 6),
+	// A cold read of a small file whose metadata has expired takes one GET, whichever zone has its bytes.
+	runInOrder(t, startZonedCluster(t, 6, "--staleness-bound=10m"),
 		testCase{"every kind of read", testEveryReadStaysInZone},
 		testCase{"a cold small file takes one store request", testColdSmallFilesInZone},
 		testCase{"an outdated copy is not served", testOutdatedZoneCopy},
@@ -349,7 +350,8 @@ func TestZoneStaysWarmThroughRingChanges(t *testing.T) {
 
 func TestZoneFillFromStore(t *testing.T) {
 	longtest.Require(t)
-	f := newFixture(t, startZonedCluster(t, 3, "--zone-fill-from-store"))
+	// With two workers in the zone, the hedges of slow reads stay there.
+	f := newFixture(t, startZonedCluster(t, 6, "--zone-fill-from-store"))
 	d := f.addDataset("prefix=d/,count=1,size=160MiB")
 	f.runOnData("preload")
 	_, session := f.dialInZone(0)
