@@ -30,8 +30,9 @@ type Poller struct {
 
 	mutex   sync.Mutex
 	waiters []*waiter // by descriptor
-	// current is the waiter of the latest event, or nil.
-	current *waiter
+	// current is the waiter of the latest event, or nil. hasWaited means that Leave was called since that event.
+	current   *waiter
+	hasWaited bool
 
 	// The goroutine that polls owns these fields. pending is the rest of the latest events.
 	pending    []event
@@ -83,17 +84,18 @@ func (p *Poller) Close() {
 	}
 }
 
-// Leave is Conn.LeavePoller for the connection whose consumer the poller is in, if any. It is for code that is about to block and
-// does not know on which goroutine it runs. Any goroutine may call it.
+// Leave precedes a short wait of code that does not know on which goroutine it runs. From its second call during one read, it
+// is Conn.LeavePoller for that connection. A single wait costs less than a new goroutine, and counts toward saturation.
 func (p *Poller) Leave() {
 	if p == nil {
 		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if w := p.current; w != nil && w.isPolled.Load() {
+	if w := p.current; p.hasWaited && w != nil && w.isPolled.Load() {
 		w.leave()
 	}
+	p.hasWaited = true
 }
 
 func (p *Poller) setWaiter(descriptor int, w *waiter) {
@@ -124,7 +126,7 @@ func (p *Poller) run() {
 func (p *Poller) handleEvent(ready event) (isPolling bool) {
 	p.mutex.Lock()
 	w := p.waiters[ready.descriptor]
-	p.current = w
+	p.current, p.hasWaited = w, false
 	p.mutex.Unlock()
 	// If the mutex is held or there is no consumer, the connection's goroutine reads next.
 	if w == nil || !w.mutex.TryLock() {

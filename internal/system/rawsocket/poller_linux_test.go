@@ -91,7 +91,15 @@ func echo(c *testConnection, input []byte) bool {
 
 func TestConsumerThatLeavesThePollerDelaysNoOther(t *testing.T) {
 	t.Run("Conn.LeavePoller", func(t *testing.T) { checkBlockedConsumer(t, func(_ *Poller, c *Conn) { c.LeavePoller() }) })
-	t.Run("Poller.Leave", func(t *testing.T) { checkBlockedConsumer(t, func(p *Poller, _ *Conn) { p.Leave() }) })
+	t.Run("Poller.Leave", func(t *testing.T) {
+		checkBlockedConsumer(t, func(p *Poller, c *Conn) {
+			wasPolled := c.IsPolled()
+			if p.Leave(); c.IsPolled() != wasPolled {
+				t.Error("the first Leave of a read has left the poller, expected the second")
+			}
+			p.Leave()
+		})
+	})
 }
 
 // checkBlockedConsumer exchanges data on one connection while the consumer of another, which has called leave, is blocked.
