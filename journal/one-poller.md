@@ -32,6 +32,7 @@ A connection's goroutine hands its consumer to the poller when its input is drai
 
 - **Nothing may wait for one connection.** Before a write blocks, or a second large response, the consumer calls `LeavePoller`. That starts a new polling goroutine, and the old one finishes that read.
   So the serving code needs no nonblocking variant. A peer message that must wait for a full queue goes back to its goroutine.
+  Waits for the protocol's lock were [overlooked at first](bugs/check-of-the-poller-and-compared-listings.md).
 - **A busy server needs all its cores.** Once the poller has worked 500 µs more than it has waited, it releases the connections that become ready, and takes none for 20 ms. The server then behaves as before.
   Admission still reads the age of a socket's input.
 - **TLS connections are not polled.** A read of `crypto/tls` can write, under a lock that a blocked writer holds. macOS has no poller either.
