@@ -14,7 +14,7 @@ No wrong answer was found. All runs were on four heavily shared cores.
 
 The waits were traced on three workers at 30,000 operations/s, with one kill. Before the fix, 2,195 reads of the poller waited over 2 ms for the lock, some of the longest 10 and 12 times.
 **Leaving at the first wait** cut that to 2 reads, but at 12,000 operations/s an operation took 105, 117 and 112 µs against 102, 94 and 92. The machine was noisy, but all three pairs agreed.
-So the first wait now stays on the poller. A heartbeat would wait for that batch anyway, and a few such reads saturate the poller. The cost and the waits of this last form are not measured.
+So the first wait now stays on the poller. A heartbeat would wait for that batch anyway, and a few such reads saturate the poller. This form took 105, 111 and 89 µs against 99, 109 and 109, which is within the noise. Its waits were not traced.
 
 ## Runs
 
