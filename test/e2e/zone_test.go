@@ -289,7 +289,9 @@ func testColumnRangesInZone(f *fixture) {
 		}
 	}
 	// Otherwise the router would fetch the footer in the background, at a time that can fall into the second read.
-	_, _, err := routes.ReadInto(f.ctx, f.store.Path("d/a.parquet"), make([]byte, 8), size-8)
+	// It is read by another router, because one that has read the footer predicts differently.
+	other, _ := f.dialInZone(0)
+	_, _, err := other.ReadInto(f.ctx, f.store.Path("d/a.parquet"), make([]byte, 8), size-8)
 	f.check(err)
 	readRanges(5000)
 	f.expectZoneLocal("a second read of the ranges", rangeCount*rangeLength, func() { readRanges(5000) })

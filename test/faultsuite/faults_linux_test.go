@@ -198,8 +198,7 @@ func (h *harness) corruptDisk(faultTarget *localcluster.Worker) {
 	h.restart(faultTarget, corrupt)
 }
 
-// limitFileSize makes a running worker's file writes fail, through a size limit that still fits its log. A worker
-// cannot start under this limit, which also applies to the memory file of its block cache.
+// limitFileSize makes a running worker's file writes fail, through a size limit that still fits its log.
 func (h *harness) limitFileSize(faultTarget *localcluster.Worker) {
 	log, err := os.Stat(faultTarget.LogPath)
 	h.check(err)
