@@ -342,3 +342,9 @@ Each was made by a model that had not written the change, and has the bugs that 
 - [Tests were loosened or deleted between 39ab335 and 64f86ac](weakened-tests.md)
 - [Full runs of the checks each failed another test](flaky-checks.md)
 - [The known issues of ring changes and overload, row by row](open-issues-of-ring-changes.md)
+- [A check of the changes for large rings and sustained overload](check-of-faults-and-flaky-tests.md)
+- [Check of the queued disk writes, the loans and the huge-page arena](check-of-queued-writes-and-loans.md)
+- [Check of roles, volumes and the chart](check-of-roles-and-volumes.md)
+- [Check of the last losses and of the mount's savings](check-of-the-last-losses.md)
+- [Check of the poller, compared listings and withheld pages](check-of-the-poller-and-compared-listings.md)
+- [A quota evicted pins at a join](quota-evicted-pins-at-a-join.md)
