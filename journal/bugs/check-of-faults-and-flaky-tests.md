@@ -46,9 +46,11 @@ A hedge can still fetch from the store, so the tests that allow no store bytes c
 
 ## The audit
 
-Four cores of a machine with a load average of 100 to 160, one run each.
+Four cores of a machine with a load average of 60 to 160, one run each.
 
 | Run | Observations | Result |
 |---|---|---|
 | `-strict -rules -partitions` | 951,530 | No violation, and no missing copy in the trash |
 | `-scenario takeover -workers 6` | 3,691,098 | The same |
+| `-all-interfaces -strict`, after the fixes above | 1,296,742 | The same |
+| `-scenario overload`, after them | 1,260,600 | **Failed** its check of availability: 2,296 reads failed, and the 40 that it printed got `SlowDown` before the first fault. No answer was wrong. It is the known failure on few cores; whether early refusals add to it was not measured. |
