@@ -11,7 +11,7 @@ type mutation struct {
 
 func removeRule(name, file string, edits ...string) mutation { return mutation{name, file, edits} }
 
-var mutations = slices.Concat(membershipMutations, coherenceMutations, strictMutations, routingMutations, writeMutations, lifetimeMutations,
+var mutations = slices.Concat(membershipMutations, coherenceMutations, strictMutations, routingMutations, partitionMutations, writeMutations, lifetimeMutations,
 	relayMutations, outageMutations, handoverMutations)
 
 var writeMutations = []mutation{
