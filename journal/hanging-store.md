@@ -42,3 +42,60 @@ A timeout on a new connection first counted as a hang, which failed 1,043 reques
 Callers still wait for the first 12 s, as they do in an outage, so that a pause of one part fails nothing. A pause of the whole store is only limited.
 
 On a real cluster, this breaker also refused slow prefixes. [The check](bugs/check-of-admission-and-the-circuit-breaker.md) has the corrections.
+
+## A part that is overloaded and still answers
+
+In the second run with 300 workers, one shard of 20 fell behind and stayed down for 220 s, at 4.4 GB and 5,500 failed requests a second.
+The model now has such a shard. It serves its queue in random order, abandoned requests included, and a long queue halves its capacity.
+Its load is 71% of its capacity, which falls to a tenth for 5 s. With 300 workers it gave the same picture: 4,000 to 5,900 timeouts a second and a queue of 188,000 after 70 s.
+The figures below are from 10 workers that each have the load and the member count of that ring. They are the share of the shard's requests that was served in each 10 s after the stall.
+
+| Build | 10 s | 20 s | 30 s | 40 s | 50 s | 100 s | 150 s |
+|---|---|---|---|---|---|---|---|
+| Before | 31% | 33% | 30% | 26% | 22% | 15% | 10% |
+| Now, the worse of two seeds | 31% | 24% | 10% | 64% | 122% | 102% | 100% |
+
+**Cause.** A slow answer ended the breaker, and a worker sends one request a second to each of the shard's 20 prefixes, so each prefix learned too little.
+**Rule.** When an attempt of 12 s times out, every prefix with recent timeouts is limited to the shared probes for 24 s, and slow answers do not end that.
+Eight answers in a row exempt a prefix. A store that always answers within 12 s never starts this. Most of the 40 s is the wait for that timeout and the queue of 70,000 that has formed by then.
+
+| Variant | Result |
+|---|---|
+| Only the prefix's own long timeout holds its breaker | A queue of 14,000 and 45% served after 80 s |
+| Late answers add to the saved tokens | Recovered at 40 s and collapsed again at 65 s. They now leave at most one |
+| Timeouts cancel the tokens | With a tenth of a prefix's files hanging, 870 of 12,000 requests for the others failed |
+| A prefix joins whenever it times out | A slow prefix beside a hanging one had a p90 of 15 s instead of 7 s |
+| Prompt answers on other paths keep a prefix out | No gain, so it was removed |
+
+**Costs.** A prefix that takes 3 s after a hang of 20 s served 3 of 30 requests a second in its first 10 s, against 10. A prefix that became slow 10 s after another began to hang had a p90 of 14 s instead of 7 s, without failures.
+**Not solved.** A shard that keeps 60% of its capacity and sends no 503 drains, serves 70% for a while, and collapses again when the limit expires. Its queue no longer grows without end, but its mean goodput is still poor.
+
+## A part that answers 503
+
+If the same shard keeps 60% of its capacity and throttles, its 20 prefixes started the bucket's shared rate. LISTs of the other 380 then had a median of 7.3 s, and only 69 to 96% were served.
+Now a prefix's repeated 503 does not lower the shared rate while such prefixes have under a quarter of the bucket's requests. The median is 0.2 s, all are served, and the shard serves as much as before.
+
+Neither change has run on a real ring of that size. The audit's `overload` ran once with them and once without, on four cores of a busy machine, and failed both times,
+as it [can](bugs/check-of-admission-and-the-circuit-breaker.md): 2,276 and 679 violations of availability, and no wrong answer. The 40 that the first run printed were refusals by admission before the store was throttled.
+
+## The emulator's shard
+
+One shard had one core of a busy machine, 150 frontends in one process, and an open loop of full pages with a timeout of 2 s. Each row is one run.
+
+| Build | Offered/s | Served/s | Memory |
+|---|---|---|---|
+| Before | 16,000 | 0 after 10 s | 625 MB and growing |
+| Now | 5,000 | 4,981, none refused | 143 MB |
+| Now | 12,000, for 20 s | 3,700 to 7,200, at a mean of 1 s; up to 1,000 timed out | 280 MB, steady |
+| Now | 16,000 | 4,200 to 6,300 | 324 MB, steady |
+| Only abandoned reads are dropped | 7,000, beside a linter | 1,800 to 2,200 | 269 MB after 6 s and growing |
+
+A limit in the shard was not built: the backlog is in socket buffers, and a refusal there needs the same HTTP/2 work as an answer.
+A frontend without a recent answer sends a call that has no latency, and answers `SlowDown` while that has waited over 300 ms. These refusals are not in the emulator's counts.
+
+The run's 322 warnings about `BadDigest` were the workers' checksum probes: each came in the seconds in which workers started. They are no longer logged.
+
+## The wave of refreshes
+
+It was left as it is. A view server may list at 1.5 times its mean over 30 s, plus one view in each slot. That is about 120,000 LISTs a second in this ring, so the schedule probably moves little of a crest of 145,000.
+The real period is 25 s, so a factor of 1.2 is the floor, and near it views would be refreshed early in every period. This is arithmetic, and was not simulated.

@@ -14,10 +14,13 @@ var ErrHanging = object.ErrUnavailable.Withf("the store has answered no request 
 // and the longest common prefix of their paths, so that one hanging file or directory does not stop its neighbors.
 //
 // Without it, retries keep an overloaded shard of the store from recovering, and each caller soon waits for that shard.
-// It lets a few probes pass, and each prompt answer pays for two more requests.
+// It lets a few probes pass, each prompt answer pays for two more requests, and a late one leaves at most one of them.
 //
 // A slow part looks the same to attempts with a short timeout. So only the timeout of a long attempt confirms a hang,
 // and a slow answer ends the limit and gives all covered attempts that timeout.
+//
+// An overloaded part also gives slow answers, and each worker of a large ring sends few requests to each of its prefixes.
+// So for drainPeriod after any confirmation, the limit applies to all prefixes with recent timeouts, however slow they are.
 type hangLimit struct {
 	limiter
 	commonPrefix object.Path
@@ -25,6 +28,8 @@ type hangLimit struct {
 	// timeoutCount attempts have timed out since the latest answer. The first was sent at silentSince.
 	timeoutCount            int
 	silentSince, timedOutAt clock.Time
+	// remainingAnswerCount is the consecutive answers that the prefix needs to be exempt from a drainPeriod.
+	remainingAnswerCount int
 	// isIsolated is true if the rest of the store has answered during the hang, as opposed to at the end of an outage.
 	isIsolated bool
 	// othersAnsweredAt is when such an answer was first seen, or 0.
@@ -46,6 +51,8 @@ type probeBudget struct {
 	// timedOutAt is the latest timeout of a hanging prefix.
 	timedOutAt      clock.Time
 	hasFailureTimer bool
+	// drainingUntil is drainPeriod after the latest confirmation of a hang.
+	drainingUntil clock.Time
 }
 
 func (l *hangLimit) covers(r *Request, now clock.Time) bool {
@@ -57,8 +64,13 @@ func (l *hangLimit) isSilentFor(duration time.Duration, now clock.Time) bool {
 	return l.timeoutCount >= minHangingCount && now.Sub(l.silentSince) >= duration
 }
 
+// isDraining reports whether the prefix may share a queue in the store in which a long attempt has timed out.
+func (l *hangLimit) isDraining(now clock.Time) bool {
+	return l.remainingAnswerCount > 0 && now < l.probes.drainingUntil
+}
+
 func (l *hangLimit) isLimiting(now clock.Time) bool {
-	return l.isRecovering || l.isSilentFor(hangLimitDelay, now)
+	return l.isRecovering || l.isDraining(now) || l.isSilentFor(hangLimitDelay, now)
 }
 
 // selectMinTimeout returns the Request.MinTimeout of an attempt of r that is sent at now.
@@ -82,7 +94,7 @@ func (l *hangLimit) recordResponse(s *Scheduler, r *Request, response Response) 
 		return
 	}
 	if baseline := s.concurrency.latencies[getLatencyClass(r.Kind, response)].baseline; latency > max(promptLatency, 2*baseline) {
-		l.tokens += tokensPerLateAnswer
+		l.tokens = min(l.tokens+tokensPerLateAnswer, 1)
 	} else {
 		l.tokens += tokensPerPromptAnswer
 		if l.isSilentFor(hangLimitDelay, s.now) { // The other prefixes of its shard have probably recovered too.
@@ -92,18 +104,20 @@ func (l *hangLimit) recordResponse(s *Scheduler, r *Request, response Response) 
 	if l.isSlow = latency > slowLatency && (l.isSlow || l.isSilentFor(0, s.now)); l.isSlow {
 		l.timedOutAt = s.now // It would have timed out.
 	}
-	l.isRecovering, l.timeoutCount = l.isLimiting(s.now) && l.tokens < maxHangTokens && !l.isSlow, 0
+	isOnlySlow := l.isSlow && !l.isDraining(s.now)
+	l.isRecovering, l.timeoutCount = l.isLimiting(s.now) && l.tokens < maxHangTokens && !isOnlySlow, 0
+	l.remainingAnswerCount = max(l.remainingAnswerCount-1, 0)
 	s.dispatch(&l.limiter)
 }
 
 func (l *hangLimit) recordTimeout(s *Scheduler, r *Request) {
 	if s.now.Sub(l.timedOutAt) >= hangMemory {
-		l.timeoutCount, l.isRecovering, l.isSlow = 0, false, false
+		l.timeoutCount, l.remainingAnswerCount, l.isRecovering, l.isSlow = 0, 0, false, false
 	}
 	if l.timeoutCount == 0 {
 		l.silentSince, l.othersAnsweredAt, l.isIsolated = r.sentAt, 0, false
 		l.longAttemptAt, l.isConfirmed = 0, false
-		if !l.isRecovering && !l.isSlow {
+		if !l.isRecovering && !l.isSlow && l.remainingAnswerCount == 0 {
 			l.commonPrefix, l.kindMask, l.tokens = r.Path.Clone(), 0, 0
 		}
 	}
@@ -112,8 +126,13 @@ func (l *hangLimit) recordTimeout(s *Scheduler, r *Request) {
 	}
 	l.kindMask |= 1 << r.Kind
 	l.timeoutCount++
-	if s.now.Sub(r.sentAt) >= hangFailureDelay {
-		l.isConfirmed, l.isSlow = true, false
+	isLongAttempt := s.now.Sub(r.sentAt) >= hangFailureDelay
+	// A prefix whose timeouts begin during a drainPeriod is in another part of the store, and may be only slow.
+	if isLongAttempt || l.isRecovering || l.remainingAnswerCount > 0 || s.now >= l.probes.drainingUntil {
+		l.remainingAnswerCount = soundAnswerCount
+	}
+	if isLongAttempt {
+		l.isConfirmed, l.isSlow, l.probes.drainingUntil = true, false, s.now.Add(drainPeriod)
 	}
 	l.timedOutAt = s.now
 	if l.othersAnsweredAt != 0 {

@@ -20,6 +20,8 @@ type rateLimit struct {
 	isShared bool
 	// recentThrottles, of a shared limit, has the latest distinct prefixes that were throttled below their own rates.
 	recentThrottles [maxSeparatePrefixes]prefixThrottle
+	// throttledFraction, of a shared limit, is the smoothed fraction of its requests whose prefixes had a recent 503.
+	throttledFraction float64
 	// A prefix passes the shared limit for its next remainingTrial requests, which were trialLength after its last 503.
 	remainingTrial, trialLength int
 	// waitingCount, of a prefix, is the number of its requests at any limiter.
@@ -95,6 +97,19 @@ func (l *rateLimit) isAvailable(s *Scheduler) bool {
 
 func (l *rateLimit) acquire(*Request) { l.controller.tokens = max(l.controller.tokens-1, 0) }
 
+func (l *rateLimit) hasRecentThrottle(now clock.Time) bool {
+	return l.throttledAt != 0 && now.Sub(l.throttledAt) < throttleMemory
+}
+
+// recordSharedSend counts a request of prefix in the shared limit l.
+func (l *rateLimit) recordSharedSend(prefix *rateLimit, now clock.Time) {
+	l.controller.recordSend()
+	l.throttledFraction -= l.throttledFraction / fractionSmoothing
+	if prefix.hasRecentThrottle(now) {
+		l.throttledFraction += 1.0 / fractionSmoothing
+	}
+}
+
 func (l *rateLimit) recordThrottle(now clock.Time) {
 	l.throttledAt = now
 	l.controller.recordThrottle()
@@ -102,11 +117,13 @@ func (l *rateLimit) recordThrottle(now clock.Time) {
 
 // recordThrottle lowers the rate of r's prefix. If the worker was far below that rate, the cause is other traffic:
 // that of other senders to the prefix or, if many prefixes are affected, that of the prefixes that share its limit.
+// 503s that recur in a small part of the bucket's requests are those of one shard, and must not slow the other prefixes.
 func (s *Scheduler) recordThrottle(r *Request) {
 	prefix, shared := r.prefixLimit, r.sharedLimit
 	prefix.advance(s)
 	shared.advance(s)
-	if !prefix.controller.isBinding() && !r.isBurst && shared.recordPrefixThrottle(r.Path.TopPrefix().Hash()) {
+	isConfined := prefix.hasRecentThrottle(s.now) && shared.throttledFraction < maxConfinedFraction
+	if !prefix.controller.isBinding() && !r.isBurst && !isConfined && shared.recordPrefixThrottle(r.Path.TopPrefix().Hash()) {
 		shared.recordThrottle(s.now)
 		if prefix.remainingTrial == 0 {
 			prefix.trialLength = min(prefix.trialLength*trialGrowth, maxTrialLength)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -36,9 +37,13 @@ type model struct {
 	// The store never answers for hangingPrefix. isDown refuses every request, and refusesDials those that need a dial.
 	hangingPrefix        object.Path
 	isDown, refusesDials bool
+	// Nor does it answer for a path with hangingSuffix.
+	hangingSuffix string
 	// A request for slowPrefix takes slowPrefixDelay longer.
 	slowPrefix      object.Path
 	slowPrefixDelay time.Duration
+	// shard, unless it is nil, precedes the latency of its prefixes.
+	shard *modelShard
 	// pendingDials are the connections that the store has not accepted.
 	pendingDials []func()
 
@@ -98,6 +103,9 @@ func (m *model) serve(r *Request, respond func(Outcome)) {
 	if m.hangingPrefix != "" && r.Path.HasPrefix(m.hangingPrefix) {
 		return
 	}
+	if m.hangingSuffix != "" && strings.HasSuffix(string(r.Path), m.hangingSuffix) {
+		return
+	}
 	if m.getLimiter != nil && !m.getLimiter(r.Path).AllowN(m.GetWallTime(), 1) {
 		m.throttledCount++
 		m.AfterFunc(m.latency, func() { respond(OutcomeThrottled) })
@@ -111,6 +119,10 @@ func (m *model) serve(r *Request, respond func(Outcome)) {
 	}
 	if r.Path.HasPrefix(m.slowPrefix) {
 		latency += m.slowPrefixDelay
+	}
+	if m.shard != nil && r.Path.HasPrefix(m.shard.prefix) {
+		m.shard.enqueue(func(outcome Outcome) { m.AfterFunc(latency, func() { respond(outcome) }) })
+		return
 	}
 	m.backlog = append(m.backlog, func() {
 		m.AfterFunc(latency, func() {
@@ -131,7 +143,7 @@ func (m *model) startBacklog() {
 }
 
 // sendAttempt calls done with the outcome of one attempt. A connection beyond the store's limit waits for another to close.
-func (m *model) sendAttempt(w *modelWorker, r *Request, done func(Outcome)) {
+func (m *model) sendAttempt(w *modelWorker, r *Request, timeout time.Duration, done func(Outcome)) {
 	m.sentCount++
 	if m.isDown {
 		m.closeConnections(w.idleConnectionCount)
@@ -162,7 +174,7 @@ func (m *model) sendAttempt(w *modelWorker, r *Request, done func(Outcome)) {
 		m.AfterFunc(time.Millisecond, func() { finish(OutcomeUnanswered) })
 		return
 	}
-	m.AfterFunc(max(modelTimeout, r.MinTimeout), func() {
+	m.AfterFunc(max(timeout, r.MinTimeout), func() {
 		if !isFinished {
 			m.timeoutCount++
 			finish(OutcomeUnanswered)
@@ -201,6 +213,8 @@ type modelLoad struct {
 	drawPath func() object.Path
 	// clientTimeout, if it is not 0, is when a client leaves.
 	clientTimeout time.Duration
+	// doublesTimeout doubles the timeout of each retry, as the store client does for reads.
+	doublesTimeout bool
 
 	latencies   []time.Duration
 	failedCount int
@@ -219,7 +233,7 @@ func (l *modelLoad) spreadOver(format string, count int) *modelLoad {
 func (l *modelLoad) submit(w *modelWorker, done func()) {
 	const maxAttempts = 12
 	r := &Request{Path: l.drawPath(), Kind: l.kind, Priority: l.priority}
-	startedAt, attemptCount := l.now, 0
+	startedAt, attemptCount, timeout := l.now, 0, modelTimeout
 	finish := func(isSuccess bool) {
 		if isSuccess && !r.isCancelled {
 			l.latencies = append(l.latencies, l.now-startedAt)
@@ -230,6 +244,9 @@ func (l *modelLoad) submit(w *modelWorker, done func()) {
 	}
 	handleOutcome := func(outcome Outcome) {
 		attemptCount++
+		if l.doublesTimeout && outcome == OutcomeUnanswered {
+			timeout = min(2*timeout, 8*modelTimeout)
+		}
 		if outcome == OutcomeAnswered || attemptCount == maxAttempts {
 			finish(outcome == OutcomeAnswered)
 		} else {
@@ -240,7 +257,7 @@ func (l *modelLoad) submit(w *modelWorker, done func()) {
 		if err != nil {
 			finish(false)
 		} else {
-			l.sendAttempt(w, r, handleOutcome)
+			l.sendAttempt(w, r, timeout, handleOutcome)
 		}
 	}
 	w.Submit(r)
@@ -280,4 +297,41 @@ func (l *modelLoad) measureRate(duration time.Duration) float64 {
 func (l *modelLoad) getQuantile(quantile float64) time.Duration {
 	slices.Sort(l.latencies)
 	return l.latencies[int(quantile*float64(len(l.latencies)-1))]
+}
+
+// modelShard is a part of the store that is bound by its CPU. It serves its queue in random order, abandoned requests
+// included. Its capacity, in requests per second, falls by half as the queue grows to collapseLength.
+type modelShard struct {
+	*model
+	prefix                   object.Path
+	capacity, collapseLength float64
+	// maxQueueDuration, unless it is 0, is the backlog beyond which the answer is a 503.
+	maxQueueDuration time.Duration
+	queue            []func(Outcome)
+	isBusy           bool
+}
+
+func (s *modelShard) enqueue(respond func(Outcome)) {
+	if s.maxQueueDuration > 0 && float64(len(s.queue)) >= s.capacity*s.maxQueueDuration.Seconds() {
+		respond(OutcomeThrottled)
+		return
+	}
+	s.queue = append(s.queue, respond)
+	if !s.isBusy {
+		s.serveNext()
+	}
+}
+
+func (s *modelShard) serveNext() {
+	if s.isBusy = len(s.queue) > 0; !s.isBusy {
+		return
+	}
+	slowdown, index := 1+min(float64(len(s.queue))/s.collapseLength, 1), s.random.IntN(len(s.queue))
+	respond := s.queue[index]
+	s.queue[index] = s.queue[0]
+	s.queue = s.queue[1:]
+	s.AfterFunc(time.Duration(slowdown/s.capacity*float64(time.Second)), func() {
+		respond(OutcomeAnswered)
+		s.serveNext()
+	})
 }

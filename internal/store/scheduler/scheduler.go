@@ -247,7 +247,7 @@ func (s *Scheduler) admit(r *Request) {
 	}
 	if r.usesSharedLimit() {
 		r.sharedLimit.advance(s)
-		r.sharedLimit.controller.recordSend()
+		r.sharedLimit.recordSharedSend(r.prefixLimit, s.now)
 		if backlog := r.sharedLimit.arrivals.Len(); backlog > 0 &&
 			r.prefixLimit.waitingCount > minTrialBacklog+backlog/maxTrialCount {
 			r.prefixLimit.remainingTrial--

@@ -61,6 +61,9 @@ const (
 	// below their rates within sharingWindow, their bucket gets a shared rate.
 	maxSeparatePrefixes = 3
 	sharingWindow       = 5.0
+	// A prefix's second 503 within throttleMemory does not count for that while such prefixes have under
+	// maxConfinedFraction of about the latest fractionSmoothing requests.
+	throttleMemory, maxConfinedFraction, fractionSmoothing = 15 * time.Second, 0.25, 256
 	// A prefix is exempt from the shared rate after minTrialLength requests without a 503 below its own rate. Each
 	// exemption that ends with one multiplies that number by trialGrowth.
 	minTrialLength, maxTrialLength, trialGrowth = 16, 4096, 4
@@ -92,6 +95,9 @@ const (
 	hangLimitDelay, hangFailureDelay = 5 * time.Second, 12 * time.Second
 	// One attempt in each longAttemptInterval gets that timeout.
 	longAttemptInterval = 2 * hangFailureDelay
+	// A queue that is longer than that timeout gets drainPeriod with little load. A prefix is exempt after
+	// soundAnswerCount answers without a timeout.
+	drainPeriod, soundAnswerCount = 2 * hangFailureDelay, 8
 	// An answer after slowLatency would have missed the timeout of a first attempt.
 	slowLatency = 2 * time.Second
 	// A worker sends probeRate requests per second to all hanging parts together.
