@@ -348,3 +348,4 @@ Each was made by a model that had not written the change, and has the bugs that 
 - [Check of the last losses and of the mount's savings](check-of-the-last-losses.md)
 - [Check of the poller, compared listings and withheld pages](check-of-the-poller-and-compared-listings.md)
 - [A quota evicted pins at a join](quota-evicted-pins-at-a-join.md)
+- [Check of the cold start's changes](check-of-the-cold-start.md)
