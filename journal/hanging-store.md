@@ -99,3 +99,8 @@ The run's 322 warnings about `BadDigest` were the workers' checksum probes: each
 
 It was left as it is. A view server may list at 1.5 times its mean over 30 s, plus one view in each slot. That is about 120,000 LISTs a second in this ring, so the schedule probably moves little of a crest of 145,000.
 The real period is 25 s, so a factor of 1.2 is the floor, and near it views would be refreshed early in every period. This is arithmetic, and was not simulated.
+
+## The audit on idle cores
+
+The audit's `overload` had failed on four busy cores with and without these changes. On 16 idle cores, 3cd9345 and e9f90bc ran side by side twice, and all four runs passed.
+`pipelines` with 17 workers passed once on 22 cores. One pair of the default mix took 5.07 and 5.06 store requests per 1,000, with a p99 of 0.81 and 1.00 ms.

@@ -65,3 +65,9 @@ By these figures a run takes about 16 minutes. That is an estimate: the new orde
 - `test_installs_outside_the_checkout` commits every file that git does not ignore, so it times out in a checkout with gigabytes of other files.
 - `audit -rules -scenario takeover`, which had failed its check of availability beside another cluster, passed once on three cores without that neighbor, with 2.7 million observations.
   The ten failed S3 reads of the handover's fault runs and the mount's write of 143 s were not examined.
+
+## A store's clock that ran behind its own writes
+
+`TestOnlyTheNewestAndLargestRedundantCopiesOutlastADay` failed a full run, and then 7 of 420 runs. Its proxy took the `Date` before the store had handled the request.
+Across the end of a second, a write's Last-Modified was then later than that `Date`, so the worker could not prove the write as its own and kept its copy. That is the safe answer.
+The proxy now takes the `Date` afterwards, and 400 runs passed. The assertions are unchanged.

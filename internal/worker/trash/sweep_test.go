@@ -1,7 +1,9 @@
 package trash
 
 import (
+	"maps"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,8 +16,13 @@ import (
 func newFixtureWithStoreClock(t *testing.T) (f *fixture, setOffset func(time.Duration)) {
 	var offset atomic.Int64
 	f = newFixtureWithProxy(t, func(response http.ResponseWriter, request *http.Request, next http.Handler) {
+		// The Date is taken afterwards, since a store's is never before the Last-Modified of the write that it confirms.
+		recorded := httptest.NewRecorder()
+		next.ServeHTTP(recorded, request)
+		maps.Copy(response.Header(), recorded.Header())
 		response.Header().Set("Date", time.Now().Add(time.Duration(offset.Load())).UTC().Format(http.TimeFormat))
-		next.ServeHTTP(response, request)
+		response.WriteHeader(recorded.Code)
+		_, _ = response.Write(recorded.Body.Bytes())
 	})
 	return f, func(duration time.Duration) { offset.Store(int64(duration)) }
 }
