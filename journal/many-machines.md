@@ -92,3 +92,17 @@ The listing took 1,350 LISTs while its clients read about 250 pages in 30 s. Tha
 So there is no steady figure, and the faults ran under far less load than in the first run, which favors the second column.
 The first refreshes came as a wave of 145,000 LISTs a second. The shard, whose host took 17% of its CPU time, grew from 0.2 to 4.4 GB. The workers kept sending it 5,500 requests a second that failed, and all callers soon waited for it.
 The [circuit breaker](hanging-store.md) had been built for a part that does not answer at all. The wrong guess was that 20 shards with idle cores, and that breaker, made the earlier collapse impossible.
+
+## The final code
+
+### The questions
+
+1. **Bytes.** Memory served two fifths of the first run's bytes. With a dataset of twelve times the memory, do bytes still grow with the machines, and reach 85% of plain TCP?
+   That needs separate links and disks: 12 workers, 12 clients and one store shard. The same machines first form rings of 3, 3 and 6, so that slow machines affect both sides of the comparison.
+2. **The network's packet budget.** Two full-size runs were limited by the tunnel. How many small requests a second does a machine of 2, 3, 4 or 6 cores carry over 300 connections, at what round trip,
+   and with how many packets each? One machine has no tunnel. Four more machines for one minute of the run above answer it, and decide the sizes of the next run.
+3. **The full rate.** With a store that sheds its overload, and one client for each generator, do 300 workers serve 1.2 million operations/s on 2 billion files for five minutes? What are the p99, beside the network's own, and the CPU time of an operation?
+4. **Faults at that load,** with `verify` beside them: a rolling restart, a slow machine, the loss of a tenth, and a zone's loss of power. The second run's faults had almost no load.
+5. **The cold directory.** How many LISTs does a page cost when 3,000 clients list 5 million entries on 300 workers, with no other load?
+
+Questions 3 to 5 share one run at full size, for the reason given at the top: neither the recovery nor the round trip of a small ring carried over to 300 workers.
