@@ -156,7 +156,7 @@ The Go client also has the new calls `CopyIf` and `CommitMarkers`.
 - A listing beside a steady writer of commit markers never finished, and a stampede on many recent markers removed workers. Listings also failed
   behind 30 s of empty store pages, after a walk of keys of over 1,020 bytes, and if one of two hedged HEADs failed.
 - A worker with a wrong `--advertise-host` that kept running through a restart of the others took the ring, and kept them out. One that starts first
-  [still does](../README.md#failures-and-delays). A second worker with one ID could replace a live one.
+  [still does](../docs/consistency.md#what-a-fault-costs). A second worker with one ID could replace a live one.
 - A worker with a hung disk, no file descriptors, no store connections or an expired certificate stayed in the ring while its requests failed.
 - Reads failed at a worker whose store connections a proxy accepted and closed.
 - One access key could fail the others: by stalled XML bodies, slow uploads, large reads, its own overload, a refused write or the GET of an archived object.
@@ -236,8 +236,8 @@ These changes can affect existing programs:
 - The metrics `ringcache_peer_messages_total`, `ringcache_store_shed_total`, `ringcache_store_request_window`,
   `ringcache_store_active_connections`, `ringcache_store_connection_limit` and `ringcache_admission_*`.
 - `ringcache verify` checks P6 (`--marker-name`), and says whether the store itself is at fault.
-- `ringcache bench` reports the floor and the price of its store requests. It has new [access patterns](../docs/development/benchmarks.md#access-patterns),
-  [overload scenarios](../docs/operations/overload.md#benchmarks) and `peak`. `--result-file` and `merge --timeline --plot` show a run on many machines by second.
+- `ringcache bench` reports the floor and the price of its store requests. It has new [access patterns](../docs/development/benchmarks.md#scenarios),
+  [overload scenarios](../docs/development/benchmarks.md#overload) and `peak`. `--result-file` and `merge --timeline --plot` show a run on many machines by second.
 - The emulator runs on many machines (`--shard`, `--shards`). It imitates SSE-KMS, archived objects, expired tokens, scoped list
   permissions, shared request limits and saturation. Datasets take `groups` and `files`.
 

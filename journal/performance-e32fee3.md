@@ -49,7 +49,7 @@ too, because at a low rate nearly every request wakes a thread and makes its own
 
 ## Access patterns
 
-[The patterns](../docs/development/benchmarks.md#access-patterns) start cold. Without a cache, each takes about 1,000 store requests per 1,000 operations.
+[The patterns](../docs/development/benchmarks.md#scenarios) start cold. Without a cache, each takes about 1,000 store requests per 1,000 operations.
 The [floor](../docs/development/benchmarks.md#the-floor) estimates the count of a cache that knows the future. These are store requests per 1,000 at `28c7218`,
 with four cores for each pattern (eight for `start`):
 
