@@ -19,3 +19,17 @@ This generalizes the type that followed the store's own key, so there is one mec
 
 A writer that pauses for over half a second can still publish such a start; a rename avoids that. A request that was authorized before the change finishes, so a long download outlives its key.
 The systemd unit passes a private copy of the file, which changes only at a restart.
+
+## Removals
+
+A file that is refused leaves every earlier grant in force. So each check for "something is missing" turned a revocation into no change: the last subject, then the last grant, the secret, the field `subjects`, and the last table.
+The rule is now that removing a table, a secret, a grant or a subject never makes a file invalid. But a file without those can also be the start of one that is being written.
+
+| What a missing field or an empty file does | Result |
+|---|---|
+| It is invalid | Access outlives its revocation, with only a log line and a metric. |
+| It applies like any change | `COMMAND > keys.toml` locks every client out if the command takes a second to print. |
+| **It applies after 10 s without a change, with a warning** | Chosen. An empty array cannot be a prefix, so it applies at once, and so does any change beside an omission that is already in use. |
+
+A command that fails after the shell's truncation now revokes every key. A server still refuses to start without any table, which gives no access either.
+A deleted file still keeps the keys: 0.1.0 read it only once, so a deployment can remove it after the start, and an unmounted file system looks the same.

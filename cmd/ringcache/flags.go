@@ -125,9 +125,9 @@ func (f *serverFlags) loadKeys(ctx context.Context) (auth.KeySource, error) {
 		own, err := config.LoadKeyring(ctx, "")
 		return auth.NewKeySet(own), err
 	}
-	file, err := config.OpenKeysFile(ctx, f.keysPath)
+	file, err := config.OpenKeysFile(f.keysPath, slog.Default())
 	if err == nil {
-		go file.Watch(context.WithoutCancel(ctx), slog.Default())
+		go file.Watch(context.WithoutCancel(ctx))
 	}
 	return file, err
 }

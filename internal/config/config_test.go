@@ -122,7 +122,6 @@ func TestInvalidKeysFileNamesTheCauseAndNoSecret(t *testing.T) {
 	const key = "[[key]]\nid = 'a'\nsecret = 'hunter2'\n"
 	for text, expected := range map[string]string{
 		"":                               "no [[key]]",
-		key:                              "neither read-only nor read-write",
 		key + "readonly = ['*']":         `line 4: unknown key "key.readonly"`,
 		key + "read-only = ['']":         "expected s3://BUCKET/KEY",
 		key + "read-only = ['s3://']":    "bucket name",

@@ -25,59 +25,97 @@ type keyRecord struct {
 	Strict    bool     `toml:"strict"`
 }
 
+// omittedTables is the omission of a file without any table.
+const omittedTables = "the file has no [[key]] table, and no [[role]]"
+
+// keysContent is the result of a valid keys file. Removing a table, a secret, a grant or a subject never makes a file invalid,
+// because the previous keys would then keep their access.
+type keysContent struct {
+	// keys lacks the tables without a secret or a grant.
+	keys auth.Keyring
+	// omissions describes what is absent, and not just an empty array. The start of a file that is being written has the same.
+	omissions []string
+}
+
 // LoadKeyring reads the access keys file. If path is empty, the only key is the result of LoadCredentials, with write
 // access to every bucket.
 func LoadKeyring(ctx context.Context, path string) (auth.Keyring, error) {
-	return loadKeyring(ctx, path, issuerCache{})
+	if path != "" {
+		content, err := readInitialKeys(path, issuerCache{})
+		return content.keys, err
+	}
+	own, err := retrieveCredentials(ctx)
+	if err == nil && own.SessionToken != "" {
+		err = errors.New("the AWS credentials have a session token, and a temporary key cannot be a client key")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--keys-file is not set: %w", err)
+	}
+	return auth.Keyring{own.AccessKeyID: auth.NewUnrestrictedKey(own.AccessKeyID, own.SecretAccessKey)}, nil
 }
 
-func loadKeyring(ctx context.Context, path string, issuers issuerCache) (auth.Keyring, error) {
-	if path == "" {
-		own, err := retrieveCredentials(ctx)
-		if err == nil && own.SessionToken != "" {
-			err = errors.New("the AWS credentials have a session token, and a temporary key cannot be a client key")
-		}
-		if err != nil {
-			return nil, fmt.Errorf("--keys-file is not set: %w", err)
-		}
-		return auth.Keyring{own.AccessKeyID: auth.NewUnrestrictedKey(own.AccessKeyID, own.SecretAccessKey)}, nil
+// readInitialKeys refuses a file without any table, since a server that starts has no access to revoke.
+func readInitialKeys(path string, issuers issuerCache) (keysContent, error) {
+	content, err := readKeys(path, issuers)
+	if slices.Contains(content.omissions, omittedTables) {
+		return keysContent{}, fmt.Errorf("%s: %s", path, omittedTables)
 	}
+	return content, err
+}
+
+func readKeys(path string, issuers issuerCache) (keysContent, error) {
 	var document struct {
 		Keys  []keyRecord  `toml:"key"`
 		Roles []roleRecord `toml:"role"`
 	}
 	var literal map[string]any
 	if err := decodeFile(path, &document, &literal); err != nil {
-		return nil, err
+		return keysContent{}, err
 	}
 	if err := checkLetterCase(literal); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return keysContent{}, fmt.Errorf("%s: %w", path, err)
 	}
+	content, isIDUsed := keysContent{keys: auth.Keyring{}}, map[string]bool{}
 	if len(document.Keys)+len(document.Roles) == 0 {
-		return nil, fmt.Errorf("%s: the file has no [[key]] table, and no [[role]]", path)
+		content.omissions = []string{omittedTables}
 	}
-	keyring := auth.Keyring{}
+	addTable := func(kind string, index int, record keyRecord, omittedField string, parse func() (*auth.Key, error)) (err error) {
+		if omittedField != "" {
+			content.omissions = append(content.omissions, fmt.Sprintf("%s %q has no %s", kind, record.ID, omittedField))
+		}
+		if isIDUsed[record.ID] {
+			err = errors.New("another key or role has the same id")
+		} else if record.Secret != "" && len(record.ReadOnly)+len(record.ReadWrite) > 0 {
+			content.keys[record.ID], err = parse()
+		}
+		if isIDUsed[record.ID] = record.ID != ""; err != nil {
+			return fmt.Errorf("%s: %s %d (id %q): %w", path, kind, index+1, record.ID, err)
+		}
+		return nil
+	}
 	for index, record := range document.Keys {
-		key, err := parseKey(record)
-		if err == nil && keyring[key.ID] != nil {
-			err = errors.New("an earlier key has the same id")
+		if err := addTable("key", index, record, record.findOmittedField(), func() (*auth.Key, error) { return parseKey(record) }); err != nil {
+			return keysContent{}, err
 		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: key %d (id %q): %w", path, index+1, record.ID, err)
-		}
-		keyring[key.ID] = key
 	}
 	for index, record := range document.Roles {
-		key, err := parseRole(record, issuers)
-		if err == nil && keyring[key.ID] != nil {
-			err = errors.New("a key or an earlier role has the same id")
+		parse := func() (*auth.Key, error) { return parseRole(record, issuers) }
+		if err := addTable("role", index, record.keyRecord, record.findOmittedField(), parse); err != nil {
+			return keysContent{}, err
 		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: role %d (id %q): %w", path, index+1, record.ID, err)
-		}
-		keyring[key.ID] = key
 	}
-	return keyring, nil
+	return content, nil
+}
+
+// findOmittedField returns "" unless r lacks a field without which it gives no access.
+func (r keyRecord) findOmittedField() string {
+	switch {
+	case r.Secret == "":
+		return "secret"
+	case r.ReadOnly == nil && r.ReadWrite == nil:
+		return "read-only or read-write"
+	}
+	return ""
 }
 
 // checkLetterCase rejects two names in table, or in one of its array elements, that differ only in letter case. The decoder
@@ -108,10 +146,8 @@ func parseKey(record keyRecord) (*auth.Key, error) {
 	case record.ID == "" || strings.ContainsFunc(record.ID,
 		func(r rune) bool { return r <= ' ' || r > '~' || r == '/' || r == ',' }):
 		return nil, errors.New("id must be printable ASCII without spaces, slashes or commas")
-	case record.Secret == "" || record.Secret != strings.TrimSpace(record.Secret):
-		return nil, errors.New("secret is empty, or starts or ends with white space")
-	case len(record.ReadOnly)+len(record.ReadWrite) == 0:
-		return nil, errors.New("the key has neither read-only nor read-write grants")
+	case record.Secret != strings.TrimSpace(record.Secret):
+		return nil, errors.New("secret starts or ends with white space")
 	}
 	key := &auth.Key{ID: record.ID, Secret: record.Secret, IsStrict: record.Strict}
 	readGrants, readErr := parseGrants(record.ReadOnly, auth.Read)

@@ -29,6 +29,13 @@ type roleRecord struct {
 	Duration string   `toml:"duration"`
 }
 
+func (r roleRecord) findOmittedField() string {
+	if r.Subjects == nil {
+		return "subjects"
+	}
+	return r.keyRecord.findOmittedField()
+}
+
 // issuerCache lets roles, and the versions of a keys file, share the public keys that have been fetched.
 type issuerCache map[oidc.Config]*oidc.Issuer
 
@@ -48,8 +55,6 @@ func parseRole(record roleRecord, issuers issuerCache) (*auth.Key, error) {
 		return nil, fmt.Errorf("secret has %d bytes, expected at least %d", len(record.Secret), minRoleSecretSize)
 	case record.Audience == "":
 		return nil, errors.New("audience is empty")
-	case record.Subjects == nil: // An empty array is valid: refusing the file would leave the last subject its access.
-		return nil, errors.New("subjects is missing")
 	case err != nil || duration < minRoleDuration || duration > maxRoleDuration:
 		return nil, fmt.Errorf("duration is %q, expected %s to %s", record.Duration, minRoleDuration, maxRoleDuration)
 	}

@@ -28,10 +28,8 @@ func TestInvalidRolesAreNamed(t *testing.T) {
 		"expected at least 32": strings.Replace(valid, "0123456789abcdef", "", 1),
 		"expected https":       strings.Replace(valid, "https:", "http:", 1),
 		"audience is empty":    strings.Replace(valid, oidctest.Audience, "", 1),
-		"subjects is missing":  strings.Replace(valid, "subjects", "# subjects", 1),
 		"before its end":       strings.Replace(valid, "team:*", "*:job", 1),
 		"duration is":          valid + "duration = '13h'\n",
-		"neither read-only":    strings.Replace(valid, "['*']", "[]", 1),
 		"has the same id":      valid + "[[key]]\nid = 'team'\nsecret = 's'\nread-only = ['*']\n",
 	} {
 		_, err := LoadKeyring(t.Context(), writeKeysFile(t, filepath.Join(t.TempDir(), "keys.toml"), content))
@@ -45,12 +43,12 @@ func TestReloadKeepsTheKeysOfAFailingIssuer(t *testing.T) {
 	issuer := oidctest.Start(t)
 	content := issuer.FormatRole("first") + "read-only = ['*']\n"
 	path := writeKeysFile(t, filepath.Join(t.TempDir(), "keys.toml"), content)
-	file := must.Get(OpenKeysFile(t.Context(), path))
+	file := must.Get(OpenKeysFile(path, slog.New(slog.DiscardHandler)))
 	must.Get(file.FindKey("first").AssumeRole(t.Context(), issuer.SignToken(), 0))
 	issuer.IsFailing.Store(true)
 	writeKeysFile(t, path, strings.Replace(content, "first", "second", 1))
 	for range 2 {
-		file.reloadIfChanged(t.Context(), slog.New(slog.DiscardHandler))
+		file.reloadIfChanged()
 	}
 	if _, err := file.FindKey("second").AssumeRole(t.Context(), issuer.SignToken(), 0); err != nil {
 		t.Error(err)
@@ -61,11 +59,11 @@ func TestRemovingTheLastSubjectRevokesItsKeys(t *testing.T) {
 	issuer := oidctest.Start(t)
 	content := issuer.FormatRole("team") + "read-only = ['*']\n"
 	path := writeKeysFile(t, filepath.Join(t.TempDir(), "keys.toml"), content)
-	file := must.Get(OpenKeysFile(t.Context(), path))
+	file := must.Get(OpenKeysFile(path, slog.New(slog.DiscardHandler)))
 	credentials := must.Get(file.FindKey("team").AssumeRole(t.Context(), issuer.SignToken(), 0))
 	writeKeysFile(t, path, strings.Replace(content, "'system:serviceaccount:team:*'", "", 1))
 	for range 2 {
-		file.reloadIfChanged(t.Context(), slog.New(slog.DiscardHandler))
+		file.reloadIfChanged()
 	}
 	if file.FindKey(credentials.ID) != nil {
 		t.Error("the subject's key is still valid")

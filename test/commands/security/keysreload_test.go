@@ -67,6 +67,12 @@ func TestChangedKeysFileAppliesToOpenConnections(t *testing.T) {
 	}
 	applyKeys("[[key", "sample/other/file", object.ErrNotFound)
 
+	withoutGrants := strings.NewReplacer(`"s3://sample/data/"`, "", `"s3://sample/runs/"`, "").Replace(testKeys)
+	for _, revoking := range []string{withoutGrants, ""} {
+		applyKeys(testKeys, "sample/data/file", object.ErrNotFound)
+		applyKeys(revoking, "sample/data/file", object.ErrAccessDenied)
+	}
+
 	applyKeys(testKeys+"strict = true\n", "sample/data/file", object.ErrNotFound)
 	content := ""
 	for name, stat := range stats {
