@@ -21,6 +21,21 @@ The first plan was to mount on the target path. `ringcache mount` unmounts on SI
 that succeed and are lost. So the volume is mounted in a private directory and bound to the target. A dead bind stays, and the next one goes on top, which also propagates into running containers. For the same reason, a process that is stopping
 refuses to bind its directory again.
 
+## A container's read-only flag
+
+A runtime applies a container's `readOnly` to its own copy of the mount, and `NodePublishVolume` has only the volume's flag. A bind that propagates takes the flags of its source (`clone_mnt`),
+and a remount changes one copy, in the caller's namespace (`do_reconfigure_mnt`). So the replacement of a dead mount was writable in every container. Kubernetes allows `recursiveReadOnly` only without propagation.
+
+| Option | Result |
+|---|---|
+| Keep the FUSE connection across the death of its process | The new process would need the old one's inodes and handles, and the mounter can die too. Not built. |
+| Remount read-only in the containers afterwards | It leaves a writable interval, and a failure leaves the access. |
+| Do not propagate | Every container would have to restart, and uncovering the target exposes an empty directory. |
+| **Bind read-only, then remount each copy whose first mount is writable** | Chosen. A thread enters each namespace that has such a copy, which `hostPID` makes visible. |
+
+The first mount of the stack decides, so a process that dies halfway leaves nothing for the next to inherit. The errors are on the safe side: a writer gets `EROFS` until its remount.
+It keeps that if it starts before the node's own remount, or has a user namespace, where the kernel locks the flag. Neither was run.
+
 ## Tests
 
 csi-sanity skips every real mount unless the driver has a controller. One that only names prefixes cannot pass the controller tests, which need state. The test answers those calls in a client interceptor, and runs the node and identity

@@ -165,7 +165,7 @@ func (p *mountProcess) bindTarget() error {
 	if err := createMountPoint(p.targetPath); err != nil {
 		return err
 	}
-	return bindUnlessBound(p.directory.getMountPoint(), p.targetPath)
+	return bindUnlessBound(p.directory.getMountPoint(), p.targetPath, p.volume.IsReadOnly, p.logger)
 }
 
 func (p *mountProcess) serveRequests(listener *net.UnixListener) error {

@@ -3,6 +3,7 @@ package csi
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -24,7 +25,7 @@ func isPeerVisible(connection *net.UnixConn) (isVisible bool) {
 }
 
 // bindUnlessBound makes the mount at source the top one at target. It fails if source is no longer a mount point.
-func bindUnlessBound(source, target string) error {
+func bindUnlessBound(source, target string, isReadOnly bool, logger *slog.Logger) error {
 	root, err := os.OpenFile(source, unix.O_PATH, 0)
 	if err != nil {
 		return err
@@ -34,15 +35,22 @@ func bindUnlessBound(source, target string) error {
 	device, rootErr := fuse.ReadDeviceNumber(rootPath)
 	parentDevice, parentErr := fuse.ReadDeviceNumber(filepath.Dir(source))
 	targetDevice, targetErr := fuse.ReadDeviceNumber(target)
-	switch err := errors.Join(rootErr, parentErr, targetErr); {
+	targetParentDevice, targetParentErr := fuse.ReadDeviceNumber(filepath.Dir(target))
+	switch err := errors.Join(rootErr, parentErr, targetErr, targetParentErr); {
 	case err != nil:
 		return err
 	case device == parentDevice:
 		return errors.New("the mount process is stopping")
 	case device == targetDevice:
 		return nil
+	case targetDevice != targetParentDevice && !isReadOnly:
+		return replaceDeadMount(rootPath, target, device, logger)
 	}
-	return os.NewSyscallError("mount --bind", unix.Mount(rootPath, target, "", unix.MS_BIND, ""))
+	return bindMount(rootPath, target)
+}
+
+func bindMount(source, target string) error {
+	return os.NewSyscallError("mount --bind", unix.Mount(source, target, "", unix.MS_BIND, ""))
 }
 
 // detachAll removes every mount at path, which need not exist.

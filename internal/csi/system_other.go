@@ -4,11 +4,12 @@ package csi
 
 import (
 	"errors"
+	"log/slog"
 	"net"
 )
 
 func isPeerVisible(*net.UnixConn) bool { return false }
 
-func bindUnlessBound(string, string) error { return errors.ErrUnsupported }
+func bindUnlessBound(string, string, bool, *slog.Logger) error { return errors.ErrUnsupported }
 
 func detachAll(string) error { return errors.ErrUnsupported }

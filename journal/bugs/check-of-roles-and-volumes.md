@@ -11,12 +11,12 @@ no volume reached another prefix, and no fault stored a truncated file without a
 | Valid tokens were denied while the issuer answered `{"message": ...}` with status 200 | Any JSON object was a key set without keys | Without the member `keys`, the fetch has failed and the previous keys stay | `TestOnlyAKeySetReplacesTheKeys` |
 | A `path` with a final newline, as from a YAML block, mounted an empty dataset | It was the only attribute that was not trimmed | It is trimmed | `TestRequestSetsTheVolume` |
 | The manual's role was accepted with its placeholder as the secret, from which anyone can derive keys | The placeholder had 35 bytes. No client needs that secret, so nothing prompts its replacement. | It has 6, and is refused | The chart's test must replace it |
-| After a mount process had died, a container with `readOnly: true` could write to a writable volume | The new bind propagates with its own flags, and CSI does not tell the plugin a container's | Open. A read-only volume or role is not affected. | `TestCSI/KnownIssueNewMountIsWritable` |
+| After a mount process had died, a container with `readOnly: true` could write to a writable volume | The new bind propagates with its own flags, and CSI does not tell the plugin a container's | [Fixed later](../csi.md#a-containers-read-only-flag) | `TestCSI/NewMountKeepsEachContainersReadOnly` |
 
 The first three tests failed without their fixes. For the last row, remounting in the container's namespace would leave a writable interval, and a read-only bind would break the pod's writers.
-A fix must keep the FUSE connection across the death of its process.
+I concluded that a fix must keep the FUSE connection across the death of its process. That was wrong: the two combine.
 
-A keys file without any table, and a key without any grant, still count as broken, so removing the last of either revokes nothing. The log names the error.
+A keys file without any table, and a key without any grant, still counted as broken, so removing the last of either revoked nothing. That was [fixed later](../keys-reload.md#removals).
 
 ## What held
 

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/must"
 	"github.com/loxbridge/ringcache/internal/testkit/oidctest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
@@ -53,7 +52,7 @@ func TestCSI(t *testing.T) {
 	t.Run("KilledWriterKeepsThePreviousVersion", f.testKilledWriterKeepsThePreviousVersion)
 	t.Run("WritesNeedTheHostsPIDNamespace", f.testWritesNeedTheHostsPIDNamespace)
 	t.Run("DeadMountStaysUntilItIsReplaced", f.testDeadMountStaysUntilItIsReplaced)
-	t.Run("KnownIssueNewMountIsWritable", f.testKnownIssueNewMountIsWritable)
+	t.Run("NewMountKeepsEachContainersReadOnly", f.testNewMountKeepsEachContainersReadOnly)
 	t.Run("RefusedVolumeLeavesNothing", f.testRefusedVolumeLeavesNothing)
 	t.Run("RoleUsesTheLatestToken", f.testRoleUsesTheLatestToken)
 }
@@ -130,16 +129,12 @@ func (f *fixture) testDeadMountStaysUntilItIsReplaced(t *testing.T) {
 	request := n.newRequest("dead", map[string]string{"path": "s3://sample/dead/"})
 	n.publish(request)
 	p := n.startPod(request)
-	killMountProcess := func() {
-		killChildren(n.mounter)
-		storetest.WaitUntil(t, "the process has ended", func() bool { return len(listChildren(n.mounter)) == 0 })
-	}
 	stopMounter := func() {
 		clustertest.RequireNoError(t, n.mounter.Process.Signal(syscall.SIGTERM))
 		clustertest.RequireNoError(t, n.mounter.Wait())
 		n.startMounter(hostPIDFlags)
 	}
-	for _, endMount := range []func(){killMountProcess, stopMounter} {
+	for _, endMount := range []func(){n.killMountProcesses, stopMounter} {
 		endMount()
 		denied := n.newRequest("dead", request.VolumeContext)
 		denied.Secrets["AWS_SECRET_ACCESS_KEY"] = "wrong"
@@ -151,25 +146,48 @@ func (f *fixture) testDeadMountStaysUntilItIsReplaced(t *testing.T) {
 		n.publish(request)
 		p.expectOutput(`cat "$DATA/file"`, "content")
 	}
-	killMountProcess()
+	n.killMountProcesses()
 	killContainer(p.shell)
 	n.unpublish(request)
 }
 
 // The plugin is not told the readOnly of a container's volumeMounts, which the runtime applies only to the mount that it finds.
-func (f *fixture) testKnownIssueNewMountIsWritable(t *testing.T) {
+func (f *fixture) testNewMountKeepsEachContainersReadOnly(t *testing.T) {
+	f.dialStore(t).Put("writable/file", "content")
 	n := startNode(t, f.flags, hostPIDFlags)
 	request := n.newRequest("writable", map[string]string{"path": "s3://sample/writable/"})
 	n.publish(request)
-	p := n.startPod(request)
-	p.expectOutput(`mount -o remount,bind,ro "$DATA" && touch "$DATA/before"`, "Read-only file system")
-	killChildren(n.mounter)
-	storetest.WaitUntil(t, "the process has ended", func() bool { return len(listChildren(n.mounter)) == 0 })
-	n.publish(request)
-	output := p.runScript(`touch "$DATA/after"`)
-	killContainer(p.shell)
+	reader, writers := n.startPod(request), []*pod{n.startPod(request)}
+	reader.expectOutput(`mount -o remount,bind,ro "$DATA" && touch "$DATA/before"`, "Read-only file system")
+	// This finds any interval in which the new mount is writable.
+	reader.expectOutput(`while :; do true >"$DATA/during"; done 2>/dev/null & echo ok`, "ok")
+	writers[0].expectOutput(`mkdir "$DATA 2" && mount --bind "$TARGET" "$DATA 2" && DATA="$DATA 2" && echo ok`, "ok")
+	for round := range 3 {
+		n.killMountProcesses()
+		n.publish(request)
+		reader.expectOutput(`cat "$DATA/file"`, "content")
+		reader.expectOutput(`touch "$DATA/after"`, "Read-only file system")
+		writers = append(writers, n.startPod(request))
+		for index, writer := range writers {
+			name := fmt.Sprint(round, "-", index)
+			writer.expectOutput(`echo written >"$DATA/`+name+`" && echo ok`, "ok")
+			f.dialStore(t).ExpectContent("writable/"+name, "written\n")
+		}
+		// This is the state after a process that has died between its bind and its remounts.
+		writers[0].expectOutput(`mount -o remount,bind,ro "$DATA" && touch "$DATA/after"`, "Read-only file system")
+	}
+	for _, mount := range listMounts() {
+		if _, hasFlag := mount.Options["nosuid"]; mount.MountPoint == request.TargetPath && !hasFlag {
+			t.Errorf("a mount of the target has the options %v, expected nosuid", mount.Options)
+		}
+	}
+	if output := reader.runScript(`ls "$DATA"`); strings.Contains(output, "during") || strings.Contains(n.readLog(), "stays read-only") {
+		t.Errorf("the volume has %q, expected no file of the reader, and no failed remount in the log", output)
+	}
+	for _, p := range append(writers, reader) {
+		killContainer(p.shell)
+	}
 	n.unpublish(request)
-	knownissue.Check(t, strings.Contains(output, "Read-only file system"), "a container's read-only mount stays read-only")
 }
 
 func (f *fixture) testRefusedVolumeLeavesNothing(t *testing.T) {

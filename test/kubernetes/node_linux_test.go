@@ -121,6 +121,11 @@ func killChildren(command *exec.Cmd) {
 	}
 }
 
+func (n *node) killMountProcesses() {
+	killChildren(n.mounter)
+	storetest.WaitUntil(n.t, "the process has ended", func() bool { return len(listChildren(n.mounter)) == 0 })
+}
+
 // killContainer ends every process of a container, as its runtime does. The end of a PID namespace is one step.
 func killContainer(command *exec.Cmd) {
 	if command.ProcessState != nil {
