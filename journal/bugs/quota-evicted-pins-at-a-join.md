@@ -15,7 +15,11 @@ and evicted blocks that it had not yet moved, as well as those that it kept. A p
 | **Drop them only under a quota or reserve that the lower share exceeds** | Chosen. |
 
 The cluster can exceed a quota during the move, by the joiners' shares. A larger share applies with the ring change, and no longer at the next poll, because a worker that drains sends its blocks at once.
-Four drains in a row kept all 400 MiB. If a joiner fails during its pass, the blocks above the lower share are still evicted.
+Four drains in a row kept all 400 MiB.
+
+A joiner that failed during its pass still lowered the share, after three attempts 200 ms apart and so before the ring had removed it. Its blocks then lost their only copy.
+It now counts only after a minute, if it is still a member. Repeating the pass until it succeeds was rejected: one broken link would leave the quota exceeded for good.
+`TestFailedJoinerLowersNoShareBeforeItsRemoval` got a third instead of a half without the change.
 
 ## Smaller finds
 

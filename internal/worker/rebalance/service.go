@@ -69,6 +69,8 @@ type Service struct {
 	joinerIDs []string
 	// The first passJoinerCount of them are those of the pass in progress.
 	passJoinerCount int
+	// joinerFailedAt has the end of the pass of each joiner that has failed in it, for failedJoinerGracePeriod.
+	joinerFailedAt map[string]time.Time
 	// restartPass cancels the pass for joinerIDs that is in progress.
 	restartPass context.CancelFunc
 }
@@ -78,7 +80,7 @@ func Start(config Config) *Service {
 	s := &Service{
 		Config: config, ringChanged: make(chan struct{}, 1), shareChanged: make(chan struct{}, 1), restartPass: func() {},
 		offerSlots: semaphore.NewWeighted(backgroundBatchCount), missSlots: semaphore.NewWeighted(missBatchCount),
-		exportSlots: semaphore.NewWeighted(backgroundBatchCount + missBatchCount),
+		exportSlots: semaphore.NewWeighted(backgroundBatchCount + missBatchCount), joinerFailedAt: map[string]time.Time{},
 	}
 	s.transferSources.Store(new(transferSourceSet))
 	var ctx context.Context

@@ -1,18 +1,31 @@
 package rebalance
 
 import (
+	"maps"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 )
 
-// GetShare returns this worker's part of the ring's weight, or 0 outside the ring. A joiner counts only once it has been offered
-// its blocks, because this worker has them until then. isOwned accepts the blocks of that share, with the zone's copies.
+// failedJoinerGracePeriod exceeds the time that the ring takes to remove a dead member. One that stays does own its blocks.
+const failedJoinerGracePeriod = time.Minute
+
+func (s *Service) recordFailedJoinersLocked(ids []string) {
+	for _, id := range ids {
+		s.joinerFailedAt[id] = time.Now()
+	}
+}
+
+// GetShare returns this worker's part of the ring's weight, or 0 outside the ring. A joiner counts only once it has taken
+// its blocks, because this worker has their only copy until then. isOwned accepts the blocks of that share, with the zone's copies.
 func (s *Service) GetShare() (share float64, isOwned func(blockcache.Key) bool) {
 	s.mutex.Lock()
-	members := excludeMembers(s.members, s.joinerIDs...)
+	maps.DeleteFunc(s.joinerFailedAt, func(_ string, at time.Time) bool { return time.Since(at) > failedJoinerGracePeriod })
+	members := excludeMembers(s.members, slices.AppendSeq(slices.Clone(s.joinerIDs), maps.Keys(s.joinerFailedAt))...)
 	s.mutex.Unlock()
 	var ownWeight, totalWeight int
 	for _, member := range members {

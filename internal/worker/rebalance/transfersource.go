@@ -39,12 +39,14 @@ func (s *Service) followRing(ctx context.Context) {
 		s.restartPass, s.passJoinerCount = cancel, len(joinerIDs)
 		s.mutex.Unlock()
 		isMember := s.isMemberOf(members)
+		var failedIDs []string
 		if isMember && len(joinerIDs) > 0 {
-			s.newPass(members, joinerIDs).run(passCtx)
+			failedIDs = s.newPass(members, joinerIDs).run(passCtx)
 		}
 		s.mutex.Lock()
 		if passCtx.Err() == nil {
 			s.joinerIDs = s.joinerIDs[len(joinerIDs):]
+			s.recordFailedJoinersLocked(failedIDs)
 		}
 		s.passJoinerCount = 0
 		s.mutex.Unlock()
