@@ -24,7 +24,7 @@ func newMergeCommand() *cobra.Command {
 	hasTimeline := command.Flags().Bool("timeline", false, "print a table of the run over time, on standard error")
 	var phaseTexts []string
 	command.Flags().Var(config.NewStringList(&phaseTexts), "phases",
-		"`list` of NAME:DURATION from the start of the ramp; prints the figures of bench faults for each")
+		"`list` of NAME:DURATION from the start of the ramp; marks each in the plot, and prints its figures as bench faults does")
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		if *plotPath != "" && !strings.EqualFold(filepath.Ext(*plotPath), ".svg") {
 			return fmt.Errorf("--plot is %q, expected a name that ends in .svg", *plotPath)
@@ -56,7 +56,7 @@ func newMergeCommand() *cobra.Command {
 			command.PrintErr(timeline.FormatTable())
 		}
 		if *plotPath != "" {
-			err = errors.Join(err, os.WriteFile(*plotPath, timeline.FormatSVG(), 0o644))
+			err = errors.Join(err, os.WriteFile(*plotPath, timeline.FormatSVG(phases), 0o644))
 		}
 		return err
 	}

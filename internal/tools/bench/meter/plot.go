@@ -11,12 +11,19 @@ import (
 const (
 	plotMargin, plotWidth = 70, 860
 	panelHeight, panelGap = 90, 50
+	// Successive labels take the rows in turn, so that those of short phases do not overlap.
+	phaseLabelTop, phaseLabelHeight, phaseLabelRowCount = 24, 12, 3
 )
 
-// FormatSVG returns a plot with one panel for each measure that is not always 0.
-func (t *Timeline) FormatSVG() []byte {
+// FormatSVG returns a plot with one panel for each measure that is not always 0. It marks the start of each of
+// phases, which follow each other from the first second.
+func (t *Timeline) FormatSVG(phases []Phase) []byte {
 	var panels bytes.Buffer
 	top := panelGap
+	if len(phases) > 0 {
+		top += phaseLabelRowCount * phaseLabelHeight
+	}
+	seconds := newLinearAxis(float64(len(t.Seconds)), 16)
 	for _, measure := range measures {
 		var points []point
 		low, high := math.Inf(1), 0.0
@@ -34,10 +41,11 @@ func (t *Timeline) FormatSVG() []byte {
 		}
 		fmt.Fprintf(&panels, `<g transform="translate(%d %d)"><text y="-8" font-weight="bold">%s</text>`,
 			plotMargin, top, measure.name)
-		drawPanel(&panels, newLinearAxis(float64(len(t.Seconds)), 16), values, points)
+		drawPanel(&panels, seconds, values, points)
 		panels.WriteString("</g>\n")
 		top += panelHeight + panelGap
 	}
+	drawPhases(&panels, seconds, phases, float64(len(t.Seconds)), top-panelGap)
 	return fmt.Appendf(nil, `<svg xmlns="http://www.w3.org/2000/svg" width="%d" height="%d" font-family="sans-serif" font-size="11">
 <rect width="100%%" height="100%%" fill="white"/><text x="%d" y="20" font-size="14">%s, by second</text>
 %s</svg>
@@ -98,4 +106,18 @@ func drawPanel(output *bytes.Buffer, seconds, values axis, points []point) {
 		fmt.Fprintf(output, "%.1f,%.1f ", getX(p.second), getY(p.value))
 	}
 	output.WriteString(`"/>`)
+}
+
+// drawPhases draws a labeled line down to bottom for each phase that starts before endSecond.
+func drawPhases(output *bytes.Buffer, seconds axis, phases []Phase, endSecond float64, bottom int) {
+	startSecond := 0.0
+	for index, phase := range phases {
+		if startSecond >= endSecond {
+			return
+		}
+		x, y := plotMargin+plotWidth*seconds.getFraction(startSecond), phaseLabelTop+index%phaseLabelRowCount*phaseLabelHeight
+		fmt.Fprintf(output, `<line x1="%.0f" x2="%.0[1]f" y1="%d" y2="%d" stroke="#c0392b" stroke-dasharray="2 3"/>`, x, y, bottom)
+		fmt.Fprintf(output, `<text x="%.0f" y="%d" fill="#c0392b">%s</text>`+"\n", x+3, y+phaseLabelHeight, html.EscapeString(phase.Name))
+		startSecond += phase.Duration.Seconds()
+	}
 }

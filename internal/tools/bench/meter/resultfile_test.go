@@ -67,11 +67,31 @@ func TestMergeAlignsShardsByTimeAndPlotsThem(t *testing.T) {
 			Title string     `xml:"text"`
 			Lines []struct{} `xml:"g>polyline"`
 		}
-		svg := timeline.FormatSVG()
+		svg := timeline.FormatSVG(nil)
 		err = xml.Unmarshal(svg, &plot)
 		if err != nil || !strings.HasPrefix(plot.Title, "<a>") || len(plot.Lines) != 5 || strings.Contains(string(svg), "NaN") {
 			t.Errorf("error is %v, expected the scenario's name and five panels in:\n%s", err, svg)
 		}
+	}
+}
+
+func TestPlotMarksThePhasesThatStartWithinTheRun(t *testing.T) {
+	report := newSeriesReport("peak", 0, 10, func() []time.Duration { return []time.Duration{time.Millisecond} })
+	phases := []Phase{{"cold", 5 * time.Second}, {"<zone>", 5 * time.Second}, {"late", time.Second}}
+	svg := NewTimeline([]*Report{report}).FormatSVG(phases)
+	type marker struct {
+		X int `xml:"x1,attr"`
+	}
+	var plot struct {
+		Texts   []string `xml:"text"`
+		Markers []marker `xml:"line"`
+	}
+	if err := xml.Unmarshal(svg, &plot); err != nil {
+		t.Fatal(err)
+	}
+	expected := []marker{{plotMargin}, {plotMargin + plotWidth/2}}
+	if !slices.Equal(plot.Markers, expected) || !slices.Equal(plot.Texts[1:], []string{"cold", "<zone>"}) {
+		t.Errorf("markers are %v and texts %q, expected %v and the first two phases' names", plot.Markers, plot.Texts, expected)
 	}
 }
 
