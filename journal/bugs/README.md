@@ -27,6 +27,7 @@ Each was made by a model that had not written the change, and has the bugs that 
 
 ## Coherence and listings
 
+- [A late answer reported a change in the wrong direction](late-answer-reported-a-reversed-change.md)
 - [A cached read waited for a paused store](cached-read-waits-for-paused-store.md)
 - [Overlapping listings can leave an unchanged key uncached](overlapping-listings-leave-key-uncached.md)
 - [Store requests stayed queued after a latency probe had ended](requests-stay-behind-ended-probe.md)

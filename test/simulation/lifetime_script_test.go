@@ -376,6 +376,20 @@ func TestScriptEveryResponseRevealsABrokenPromiseOnce(t *testing.T) {
 	}
 }
 
+func TestScriptLateAnswerOfViewServerRevealsNoBrokenPromise(t *testing.T) {
+	s := newRuleScript(t)
+	s.setRules(newImmutableRule(s.directory))
+	s.list(s.query)
+	s.putDirectly(s.key)
+	release := s.hold(matchReply("fetch", s.viewServer))
+	s.stat(s.key)
+	s.finish(s.start(s.newSync(s.key, true)))
+	release()
+	s.wait(settleTime)
+	s.expectBranch("miss_answered_by_holder")
+	s.expectBranchCount("immutable_file_changed", 1)
+}
+
 func TestScriptEndOfImmutableRuleEndsFinalAttributes(t *testing.T) {
 	s := newRuleScript(t)
 	s.setRules(newImmutableRule(s.directory))

@@ -168,7 +168,7 @@ func (o *owner) runFlightRound(f *flight, result *scheduler.ObserveResult) {
 			o.failFlight(f, err)
 			return
 		}
-		o.checkRevokedEntry(f.path, served)
+		o.checkRevokedEntry(f, served)
 		if len(r.conflicts) == 0 { // R4
 			o.retainDirectory(o.entries.cache(f.path, served, result.StartedAt, result.StartedAt.Add(o.timing.Staleness)))
 		}
@@ -202,7 +202,7 @@ func (o *owner) endFlight(f *flight, startedAt clock.Time, answer func(*lookup))
 
 // finishFlight serves a version that was current at some time after startedAt.
 func (o *owner) finishFlight(f *flight, startedAt clock.Time, served version, payload scheduler.Payload) {
-	o.checkRevokedEntry(f.path, served)
+	o.checkRevokedEntry(f, served)
 	o.endFlight(f, startedAt, func(l *lookup) {
 		if l.isClient && !served.Exists() {
 			o.entries.set(f.path, served).servedAt.Store(int64(o.network.Now())) // R13
@@ -219,7 +219,7 @@ func (o *owner) failFlight(f *flight, err error) {
 func (o *owner) abortFlight(f *flight) {
 	if o.rules != nil {
 		if found, r := o.sharer.findInReplicas(f.path, f.hash, o.network.Now()); r != nil {
-			o.checkRevokedEntry(f.path, found)
+			o.checkRevokedEntry(f, found)
 		}
 	}
 	o.endFlight(f, 0, nil)

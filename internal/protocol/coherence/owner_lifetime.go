@@ -3,7 +3,6 @@ package coherence
 import (
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/freshness"
-	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/span"
 )
 
@@ -77,10 +76,11 @@ func (o *owner) takePromises(names span.Set, report *promiseReport) {
 	}
 }
 
-// checkRevokedEntry compares the answer of a flight with an entry that a sync has revoked.
-func (o *owner) checkRevokedEntry(path object.Path, served version) {
-	if cached := o.entries.byPath[path]; cached != nil && cached.expiresAt == 0 && o.takePromise(cached) {
-		o.checkPromise(path, cached.Fingerprint, served.Fingerprint)
+// checkRevokedEntry compares the answer of f with an entry that a sync has revoked. An answer that arrives after the end
+// of f can be older than the entry.
+func (o *owner) checkRevokedEntry(f *flight, served version) {
+	if cached := o.entries.byPath[f.path]; !f.isEnded && cached != nil && cached.expiresAt == 0 && o.takePromise(cached) {
+		o.checkPromise(f.path, cached.Fingerprint, served.Fingerprint)
 	}
 }
 

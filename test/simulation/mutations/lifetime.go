@@ -55,6 +55,7 @@ var lifetimeMutations = []mutation{
 	removeRule("R17 A source can be as old as its rule allows", "protocol/coherence/owner_recurrence.go",
 		"max(o.config.StalenessBound, o.rules.FindRule(path).GetStaleness(o.config.StalenessBound))", "o.config.StalenessBound"),
 	removeRule("R16 The end of an immutable rule ends final attributes", lifetimeFile, "e.owner.endPromisedAttributes(next)", ""),
+	removeRule("A late answer reveals no change of an immutable file", "protocol/coherence/owner_lifetime.go", "!f.isEnded && ", ""),
 	removeRule("R23 An immutable file that a HEAD finds is not replaced", "worker/writethrough/machine.go", "case m.IsImmutable: // R23", "case false:"),
 	removeRule("R23 A guess does not replace an immutable file", "worker/writethrough/machine.go",
 		"m.IsImmutable && !guess.ETag.IsZero()", "false"),
