@@ -38,6 +38,7 @@ Each was made by a model that had not written the change, and has the bugs that 
 - [The quick error of a hedged HEAD won over the other request's success](hedged-head-returned-quick-error.md)
 - [A deleted bucket was still listed](deleted-bucket-still-listed.md)
 - [A listing omitted a subdirectory in which a dirty range started](listing-omits-partly-dirty-prefix.md)
+- [After a short page, the next listing of a new directory ended at 16 files](short-page-ends-next-listing.md)
 - [A directory behind a long run of empty store pages could never be listed](long-run-of-empty-store-pages.md)
 - [Lookups in many directories took a worker above its memory limit](many-directories-exceed-memory.md)
 - [A listing beside a writer of commit markers never finished](marker-listing-livelock.md)

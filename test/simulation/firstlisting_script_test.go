@@ -1,8 +1,11 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
 )
 
 func TestScriptInternalListingIsNotTheFirstListing(t *testing.T) {
@@ -39,4 +42,66 @@ func TestScriptHedgeOfInternalListingIsNotTheFirstListing(t *testing.T) {
 	s.wait(time.Millisecond)
 	s.list(newQuery(directory, "/"))
 	s.expectBranch("first_listing_checked")
+}
+
+// startWithUnlistedDirectory writes fileCount files under prefix directly, after a listing of the root has found none.
+func startWithUnlistedDirectory(t *testing.T, workerCount int, prefix string, fileCount int) *script {
+	s := newScript(t, workerCount)
+	s.putDirectly(s.addKey("a"))
+	s.list(newQuery("", "/"))
+	for index := range fileCount {
+		s.putDirectly(s.addKey(fmt.Sprintf("%s%02d", prefix, index)))
+	}
+	s.wait(time.Millisecond)
+	return s
+}
+
+func (s *script) expectFirstPage(request object.ListRequest, expectedCount int) {
+	s.t.Helper()
+	o := s.newFirstPage(request)
+	s.finish(s.start(o))
+	if count := o.reply.page.Count; count != expectedCount {
+		s.t.Errorf("the first page with delimiter %q and max-keys %d has %d entries, expected %d", request.Delimiter, request.MaxKeys, count, expectedCount)
+	}
+}
+
+// File system clients check with a short page that a directory exists, and then list it.
+func TestScriptShortPageDoesNotEndTheNextListing(t *testing.T) {
+	const fileCount = 50
+	for _, workerCount := range []int{1, 3} {
+		for _, delimiter := range []string{"", "/"} {
+			s := startWithUnlistedDirectory(t, workerCount, "d/", fileCount)
+			short := newQuery("d/", delimiter)
+			short.MaxKeys = 1
+			s.expectFirstPage(short, 1)
+			s.expectFirstPage(short, 1)
+			s.expectFirstPage(newQuery("d/", delimiter), fileCount)
+		}
+	}
+}
+
+func TestScriptRecursiveListingDoesNotRepeatOneWithDelimiter(t *testing.T) {
+	const fileCount = 5
+	s := startWithUnlistedDirectory(t, 1, "d/e/", fileCount)
+	s.expectFirstPage(newQuery("d/", "/"), 1)
+	s.expectFirstPage(newQuery("d/", ""), fileCount)
+}
+
+// The views of the directory and of the root have the same start, so a token cannot tell which one has answered.
+func TestScriptLaterPageDoesNotContinueInAnOlderView(t *testing.T) {
+	const fileCount = 30
+	s := startWithUnlistedDirectory(t, 1, "d/", fileCount)
+	s.putDirectly(s.addKey("d/e/f"))
+	s.wait(time.Millisecond)
+	s.list(newQuery("d/", "/"))
+	request, listedCount := newQuery("d/", ""), 0
+	request.MaxKeys = 7
+	for position, isLast := newListingPosition(request), false; !isLast; isLast = position.request.Token == "" {
+		o := s.newPageRead(position)
+		s.finish(s.start(o))
+		position, listedCount = o.reply.next, listedCount+o.reply.page.Count
+	}
+	if listedCount != fileCount+1 {
+		t.Errorf("the recursive listing has %d files, expected %d", listedCount, fileCount+1)
+	}
 }

@@ -24,8 +24,8 @@ type pageReader struct {
 	recovery   *recoveryDriver
 
 	// listedPages has the pages for which a client's listing has asked the store within two stalenesses, or was a
-	// repetition. Forgetting one costs a LIST (R13).
-	listedPages expiringMap[pageKey, struct{}]
+	// repetition, each with the position at which the store's responses ended. Forgetting one costs a LIST (R13).
+	listedPages expiringMap[pageKey, object.Path]
 	// forwardCounts has the first pages that were forwarded to other workers in the last second.
 	forwardCounts expiringMap[object.Query, *int]
 	// comparedPages has the pages whose LIST for a comparison is in progress.
@@ -59,7 +59,9 @@ type pageRead struct {
 	registration                   *registration
 	// isRepeated means that any cached view may answer, and needsStore that none may (R13).
 	isRepeated, needsStore bool
-	listCount              int
+	// repeatedEnd, unless it is empty, limits isRepeated to the slices that start before it.
+	repeatedEnd object.Path
+	listCount   int
 	// listed, unless it is nil, is a LIST of the whole directory, with which the page is compared once it is complete.
 	listed      *object.ListPage
 	hasCompared bool
@@ -209,22 +211,38 @@ func (pr *pageReader) prepareStoreRead(r *pageRead) {
 
 // checkRepetition looks for an earlier request for the page of r, which has no slice yet (R13).
 func (pr *pageReader) checkRepetition(r *pageRead, now clock.Time) {
-	if _, isListed := pr.listedPages.get(r.getKey(), now); isListed && r.isClient {
+	if end, isListed := pr.listedPages.get(r.getKey(), now); isListed && r.isClient {
+		if !r.isRepeated {
+			r.repeatedEnd = end
+		}
 		r.isRepeated, r.needsStore = true, false
-		pr.recordListedPage(r, r.getKey(), now)
+		pr.recordListedPage(r, end, now)
 	}
 }
 
-// recordListedPage makes later requests for key repeated ones, if r is a client's (R13).
-func (pr *pageReader) recordListedPage(r *pageRead, key pageKey, now clock.Time) {
+// repeatsPosition reports whether an earlier request has listed the position of r (R13). After a shorter page, an older view of
+// an ancestor would end the listing where that page did.
+func (r *pageRead) repeatsPosition() bool {
+	return r.isRepeated && (r.repeatedEnd == "" || r.position < r.repeatedEnd)
+}
+
+// recordListedPage makes later requests for the page of r repeated ones up to end, if r is a client's (R13).
+func (pr *pageReader) recordListedPage(r *pageRead, end object.Path, now clock.Time) {
 	if r.isClient && !r.isInternal {
-		pr.listedPages.set(key, struct{}{}, now)
+		pr.extendListedPage(r.start.getKey(), end, now)
 	}
+}
+
+func (pr *pageReader) extendListedPage(key pageKey, end object.Path, now clock.Time) {
+	previousEnd, _ := pr.listedPages.get(key, now)
+	pr.listedPages.set(key, max(previousEnd, end), now)
 }
 
 func (pr *pageReader) readSliceAtServer(r *pageRead, w *watch, now clock.Time) {
-	request := new(r.newSliceRequest(w.Sequence, r.isRepeated || r.listed != nil || r.start.continuesIn(w)))
-	request.MayWait = r.position == r.start.position
+	// A token names a view only by its start, which the view of a later slice can share.
+	isFirstSlice := r.position == r.start.position
+	request := new(r.newSliceRequest(w.Sequence, r.repeatsPosition() || r.listed != nil || (isFirstSlice && r.start.continuesIn(w))))
+	request.MayWait = isFirstSlice
 	handleSlice := func(found *slice, err error) {
 		switch {
 		case err != nil:
@@ -339,7 +357,7 @@ func (pr *pageReader) readSliceFromStore(r *pageRead) {
 			pr.continuePage(r)
 			return
 		}
-		pr.recordListedPage(r, r.start.getKey(), now)
+		pr.recordListedPage(r, v.bounds.End, now)
 		r.needsStore = !r.isRepeated && r.start.position == r.query.Prefix
 		if r.isClient && !r.isStrict && !r.isWalk && v.Start == "" && v.End == "" && u.clientCount == 1 {
 			pr.planner.RecordMiss(r.query.Prefix, ListingMiss)

@@ -41,7 +41,7 @@ func (pr *pageReader) newPageBuilder(request *object.ListRequest) (pageBuilder, 
 	return b, err
 }
 
-func (b *pageBuilder) getKey() pageKey { return pageKey{b.query.Prefix, b.position} }
+func (b *pageBuilder) getKey() pageKey { return pageKey{b.query, b.position} }
 
 func (b *pageBuilder) newSliceRequest(sequence uint64, isRepeated bool) sliceRequest {
 	return sliceRequest{

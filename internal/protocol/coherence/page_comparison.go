@@ -59,7 +59,7 @@ func (pr *pageReader) finishComparison(r *pageRead, now clock.Time) {
 	r.listed = nil
 	if isEqual {
 		pr.network.CountEvent("first_listing_confirmed")
-		pr.recordListedPage(r, r.start.getKey(), now)
+		pr.recordListedPage(r, r.position, now)
 		return
 	}
 	pr.network.CountEvent("first_listing_differed")

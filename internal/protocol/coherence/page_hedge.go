@@ -47,7 +47,7 @@ func (r *pageRead) isLikelyCompletedBy(v *view) bool {
 func (pr *pageReader) startHedge(r *pageRead) {
 	pr.network.CountEvent("page_hedged")
 	r.hedge = &pageRead{
-		pageBuilder: r.start, start: r.start, priority: r.priority, isClient: true, isRepeated: r.isRepeated,
+		pageBuilder: r.start, start: r.start, priority: r.priority, isClient: true, isRepeated: r.isRepeated, repeatedEnd: r.repeatedEnd,
 		readSince: r.readSince, deadline: r.deadline, needsStore: true, isHedge: true, isInternal: r.isInternal,
 	}
 	r.hedge.done = func(page object.ListPage, err error) {

@@ -76,13 +76,14 @@ func (pr *pageReader) readOwnPage(b *pageBuilder, w *watch, isRepeated, isIntern
 	}
 	if pr.viewServer.needsRecord(v, key, now) {
 		used := &sliceRequest{
-			Query:    object.Query{Prefix: key.prefix.Clone(), Delimiter: strings.Clone(b.query.Delimiter)},
+			Query:    object.Query{Prefix: b.query.Prefix.Clone(), Delimiter: strings.Clone(b.query.Delimiter)},
 			Position: key.position.Clone(),
 		}
 		renewsRecord := isRepeated && !isInternal
+		listedEnd, _ := pr.listedPages.get(key, now)
 		hit.RecordUse = func() {
 			if renewsRecord {
-				pr.listedPages.set(pageKey{used.Query.Prefix, used.Position}, struct{}{}, now)
+				pr.extendListedPage(pageKey{used.Query, used.Position}, listedEnd, now)
 			}
 			pr.viewServer.recordPageUse(v, used, false)
 		}

@@ -15,9 +15,10 @@ import (
 
 // This file is the view server's side of R12: the part of a page that one view has. The view's own query can be wider.
 
-// pageKey identifies a page by its listing's prefix and its first possible path.
+// pageKey identifies a page by its listing and its first possible path.
 type pageKey struct {
-	prefix, position object.Path
+	query    object.Query
+	position object.Path
 }
 
 type sliceRequest struct {
@@ -112,7 +113,7 @@ func (vs *viewServer) needsRecord(v *view, key pageKey, now clock.Time) bool {
 }
 
 func (vs *viewServer) recordPageUse(v *view, request *sliceRequest, isStalled bool) {
-	now, key := vs.network.Now(), pageKey{request.Query.Prefix, request.Position}
+	now, key := vs.network.Now(), pageKey{request.Query, request.Position}
 	if v.countedPages == nil || now.Sub(v.countedSince) > vs.timing.ListingInterval {
 		v.countedPages, v.countedSince = map[pageKey]bool{}, now
 		if v.belongsTo(request.Query) && v.Start != "" {
