@@ -19,6 +19,8 @@ type cliEndpoint struct {
 	environment []string
 }
 
+func (c *cluster) newCLI() *cliEndpoint { return &cliEndpoint{c.binary, c.getClientEnvironment("")} }
+
 // cliEntry is a line of `stat --json` or `ls --json`.
 type cliEntry struct {
 	Path, ETag string

@@ -57,6 +57,25 @@ func (w *workload) runCommit(ctx context.Context) {
 	}
 }
 
+// listNewDirectories lists a parent, writes a directory under it directly, and requires that the first listing of that
+// directory has all of its files. On a mount, a lookup precedes that listing.
+func (j *job) listNewDirectories(loadContext context.Context) {
+	const fileCount = 24
+	j.runSteps(loadContext, func(ctx context.Context, index int) {
+		parent := fmt.Sprintf("%s%d/", j.prefix, index)
+		g := &group{prefix: parent + "new/", keyCount: fileCount, minSize: 16, maxSize: 200, pageSize: 1000, isCommitted: true}
+		c, keys, sibling := &commit{workload: j.workload, group: g}, addKeys([]*group{g})[0].keys, newKey(parent+"file")
+		c.writeDirectly(ctx, "put", sibling)
+		c.listKeys(ctx, parent, sibling)
+		c.writeDirectly(ctx, "put", keys...)
+		c.listKeys(ctx, g.prefix, keys...)
+		for _, k := range keys {
+			c.checkFirstObservations(k, k.observations)
+		}
+		j.countRequest("first listing of several files", nil)
+	})
+}
+
 // publishMarker tells keys from when each write of marker was acknowledged or served, and reports whether any was.
 func publishMarker(marker *history, keys []*key) (isPublished bool) {
 	for index := 1; index < len(marker.writes); index++ {
@@ -110,7 +129,11 @@ func (c *commit) readDirectory(ctx context.Context, keys ...*key) {
 func (c *commit) checkFirstRequest(k *key, send func()) {
 	earlierCount := len(k.observations)
 	send()
-	for _, o := range k.observations[earlierCount:] {
+	c.checkFirstObservations(k, k.observations[earlierCount:])
+}
+
+func (c *commit) checkFirstObservations(k *key, observations []observation) {
+	for _, o := range observations {
 		if written := k.writes[len(k.writes)-1]; o.version == absent && written.outcome == applied && written.etag != "" {
 			c.addViolation("P6", "%s: the first %s, from %v, returned it absent after its write at %v", k.name, *o.source, o.start, written.end)
 		}

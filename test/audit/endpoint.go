@@ -223,7 +223,9 @@ func (e nativeEndpoint) listPages(ctx context.Context, prefix, delimiter string,
 
 func (e nativeEndpoint) putObject(ctx context.Context, name string, data []byte, seed uint64) error {
 	attributes, err := client.NewAttributes(getPutOptions(seed).UserMetadata)
-	if err == nil {
+	if err == nil && len(data) > maxSinglePutSize {
+		err = e.streamObject(ctx, name, data, client.PutOptions{Attributes: attributes}, false)
+	} else if err == nil {
 		_, err = e.Put(ctx, client.NewPath(bucket, name), data, client.PutOptions{Attributes: attributes})
 	}
 	return err

@@ -32,12 +32,58 @@ type phase struct {
 	start         time.Duration
 	maxLatencies  map[string]time.Duration
 	failureCounts map[string]int
+	// errorCounts has the failures by class and message.
+	errorCounts map[string]int
+	// faultedWorkers has the indexes of the workers that the fault has signaled or partitioned.
+	faultedWorkers []int
+	// statedDelay, if it is not 0, is how long the documents let this fault delay a read.
+	statedDelay time.Duration
+}
+
+const (
+	// healthyS3Class starts the class of a request to the S3 endpoint of a worker that no recent fault has hit.
+	healthyS3Class = "healthy s3 "
+	// delayMargin is added to each stated delay, for the "few seconds longer" on busy cores in docs/known-issues.md.
+	delayMargin = 3 * time.Second
+)
+
+func (r *recorder) updatePhase(update func(*phase)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.phases) > 0 {
+		update(r.phases[len(r.phases)-1])
+	}
+}
+
+func (r *recorder) setStatedDelay(delay time.Duration) {
+	r.updatePhase(func(p *phase) { p.statedDelay = delay })
+}
+
+func (c *cluster) markFaulted(workerIndex int) {
+	c.recorder.updatePhase(func(p *phase) { p.faultedWorkers = append(p.faultedWorkers, workerIndex) })
+}
+
+// getRequestClass returns healthyS3Class for a worker that neither this fault nor the previous one has hit, and otherwise
+// the interface's name.
+func (r *recorder) getRequestClass(endpointName string) string {
+	var index int
+	if _, err := fmt.Sscanf(endpointName, "s3 worker %d", &index); err != nil {
+		return getInterfaceName(endpointName)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if slices.ContainsFunc(r.phases[max(len(r.phases)-2, 0):], func(p *phase) bool { return slices.Contains(p.faultedWorkers, index) }) {
+		return getInterfaceName(endpointName)
+	}
+	return healthyS3Class
 }
 
 func (r *recorder) startPhase(f fault) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.phases = append(r.phases, &phase{f, getTime(), map[string]time.Duration{}, map[string]int{}})
+	r.phases = append(r.phases, &phase{
+		fault: f, start: getTime(), maxLatencies: map[string]time.Duration{}, failureCounts: map[string]int{}, errorCounts: map[string]int{},
+	})
 }
 
 // recordLatency adds a request for a key of g, which has just ended with err, to the current phase.
@@ -49,11 +95,21 @@ func (r *recorder) recordLatency(g *group, class string, start time.Duration, er
 		return
 	}
 	p := r.phases[len(r.phases)-1]
-	if p.maxLatencies[class] = max(p.maxLatencies[class], latency); err == nil || errors.Is(err, errOpenFileReplaced) || errors.Is(err, errNotApplied) {
+	isUnaffected := slices.Contains(p.unaffected, goClientUsers.Replace(class))
+	if g.isSteady && isUnaffected {
+		p.maxLatencies["steady read"] = max(p.maxLatencies["steady read"], latency)
+		if p.statedDelay > 0 && latency > p.statedDelay+delayMargin {
+			detail := fmt.Sprintf("%s under %s from %v took %v during %q, expected about %v", class, g.prefix, start, latency, p.name, p.statedDelay)
+			r.violations = append(r.violations, violation{"fault cost", detail})
+		}
+	}
+	isExcused := (errors.Is(err, errOpenFileReplaced) && !g.isSteady) || errors.Is(err, errNotApplied)
+	if p.maxLatencies[class] = max(p.maxLatencies[class], latency); err == nil || isExcused {
 		return
 	}
 	p.failureCounts[class]++
-	if slices.Contains(p.unaffected, goClientUsers.Replace(class)) {
+	p.errorCounts[class+": "+normalizeError(err)]++
+	if isUnaffected {
 		r.violations = append(r.violations, violation{"availability", fmt.Sprintf("%s under %s from %v failed after %v during %q: %v", class, g.prefix, start, latency, p.name, err)})
 	}
 }
@@ -66,6 +122,9 @@ func (r *recorder) printPhases() {
 			fmt.Printf(" %s %.2f (%d);", class, p.maxLatencies[class].Seconds(), p.failureCounts[class])
 		}
 		fmt.Println()
+		for _, message := range slices.Sorted(maps.Keys(p.errorCounts)) {
+			fmt.Printf("%16d %s\n", p.errorCounts[message], message)
+		}
 	}
 }
 

@@ -9,6 +9,7 @@
 //	go run ./test/audit -scenario rolling
 //	go run ./test/audit -scenario pipelines
 //	go run ./test/audit -scenario overload
+//	go run ./test/audit -scenario hardware
 //	go run ./test/audit -strict
 //	go run ./test/audit -rules
 //	go run ./test/audit -all-interfaces -partitions -base-port 19400
@@ -30,13 +31,11 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"github.com/loxbridge/ringcache/client"
 )
 
 var (
 	duration       = flag.Duration("duration", 170*time.Second, "length of the load; the default is one pass of the fault schedule")
-	scenarioName   = flag.String("scenario", "general", "general; takeover for single faults right after writes to range-synced keys; overlap for several faults during refreshes; ordered for jobs in key order and after one listing; prefixes for a top-level prefix per key; rolling for rapid restarts during refreshes; pipelines for rewritten markers, first lookups and abandoned writes; overload for faults while admission refuses calls")
+	scenarioName   = flag.String("scenario", "general", "general; takeover for single faults right after writes to range-synced keys; overlap for several faults during refreshes; ordered for jobs in key order and after one listing; prefixes for a top-level prefix per key; rolling for rapid restarts during refreshes; pipelines for rewritten markers, first lookups and abandoned writes; overload for faults while admission refuses calls; hardware for faults of disks, links, zones and the store under large files on every interface, which needs /dev/fuse")
 	basePort       = flag.Int("base-port", 0, "first port of the cluster; 0 picks free ports")
 	workerCount    = flag.Int("workers", 4, "worker count, at least 2, and 4 for overlap")
 	stalenessBound = flag.Duration("staleness-bound", 30*time.Second, "the cluster's staleness bound")
@@ -51,19 +50,27 @@ type scenario struct {
 	requiredEvents []string
 }
 
+const hardwareScenario = "hardware"
+
 var scenarios = map[string]scenario{
-	"general":   {newGroups, newGeneralFaults, []string{"range_dense", "share_fetched", "section_read_ahead", "page_resolved", "conflict"}},
-	"takeover":  {newTakeoverGroups, newTakeoverFaults, []string{"share_fetched", "target_departed", "view_reopened", "head_hedged"}},
-	"overlap":   {newOverlapGroups, newOverlapFaults, []string{"share_fetched", "target_departed", "view_refreshed", "conflict"}},
-	"ordered":   {newOrderedGroups, newOrderedFaults, []string{"range_read_ahead", "range_dense", "conflict"}},
-	"prefixes":  {newPrefixGroups, newOrderedFaults, []string{"range_widened", "range_read_ahead", "range_dense", "conflict"}},
-	"pipelines": {newPipelineGroups, newOrderedFaults, []string{"range_dense", "view_refreshed", "target_departed"}},
-	"overload":  {newOverloadGroups, newOverloadFaults, []string{"admission_refused", refusedWriteCounter, "target_departed"}},
-	"rolling":   {newRollingGroups, newRollingFaults, []string{"share_fetched", "target_departed", "home_rebuilt", "view_reopened"}},
+	"general":        {newGroups, newGeneralFaults, []string{"range_dense", "share_fetched", "section_read_ahead", "page_resolved", "conflict"}},
+	"takeover":       {newTakeoverGroups, newTakeoverFaults, []string{"share_fetched", "target_departed", "view_reopened", "head_hedged"}},
+	"overlap":        {newOverlapGroups, newOverlapFaults, []string{"share_fetched", "target_departed", "view_refreshed", "conflict"}},
+	"ordered":        {newOrderedGroups, newOrderedFaults, []string{"range_read_ahead", "range_dense", "conflict"}},
+	"prefixes":       {newPrefixGroups, newOrderedFaults, []string{"range_widened", "range_read_ahead", "range_dense", "conflict"}},
+	"pipelines":      {newPipelineGroups, newOrderedFaults, []string{"range_dense", "view_refreshed", "target_departed"}},
+	"overload":       {newOverloadGroups, newOverloadFaults, []string{"admission_refused", refusedWriteCounter, "target_departed"}},
+	hardwareScenario: {newHardwareGroups, newHardwareFaults, hardwareEvents},
+	"rolling":        {newRollingGroups, newRollingFaults, []string{"share_fetched", "target_departed", "home_rebuilt", "view_reopened"}},
 }
 
 func main() {
-	flag.Parse()
+	if flag.Parse(); *scenarioName == hardwareScenario {
+		for name, value := range hardwareFlags {
+			_ = flag.Set(name, value) // the values are constants
+		}
+		flag.Parse() // The command line takes precedence.
+	}
 	selected, ok := scenarios[*scenarioName]
 	if !ok {
 		log.Fatalf("-scenario is %q, expected one of %v", *scenarioName, slices.Sorted(maps.Keys(scenarios)))
@@ -91,7 +98,7 @@ func runAudit(ctx context.Context, directory string, selected scenario) (err err
 	if output, err := exec.CommandContext(ctx, "go", "build", "-o", binary, "github.com/loxbridge/ringcache/cmd/ringcache").CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w: %s", err, output)
 	}
-	c, err := startCluster(ctx, binary, filepath.Join(directory, "cluster"))
+	c, err := startCluster(ctx, binary, filepath.Join(directory, "cluster"), *scenarioName == hardwareScenario)
 	if err != nil {
 		return err
 	}
@@ -101,7 +108,7 @@ func runAudit(ctx context.Context, directory string, selected scenario) (err err
 		return err
 	}
 	defer w.native.Close()
-	w.python, err = startPython(ctx, c)
+	w.python, err = startPython(ctx, c, pythonEndpointName)
 	if err != nil {
 		return err
 	}
@@ -117,27 +124,42 @@ func runAudit(ctx context.Context, directory string, selected scenario) (err err
 			return err
 		}
 	}
+	if *hasStrictClients && *hasAllInterfaces {
+		if err := w.addStrictReaders(ctx, c); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, w.strictPython.stopProcess()) }()
+	}
+	var cachingError error
+	if c.hasHardware() {
+		if err := w.addZonedEndpoints(ctx); err != nil {
+			return err
+		}
+		cachingError = w.checkCaching(ctx, "before the faults")
+	}
 	w.seedStore(ctx)
 	loadContext, cancel := context.WithTimeout(ctx, *duration)
 	defer cancel()
 	faultErrors := make(chan error)
-	go func() { faultErrors <- c.injectFaults(loadContext, selected.newFaults(loadContext, c, w), &w.recorder) }()
+	go func() { faultErrors <- c.injectFaults(loadContext, selected.newFaults(loadContext, c, w), w.recorder) }()
 	w.runClients(loadContext)
 	faultError := errors.Join(<-faultErrors, c.sendFaultRequest(http.MethodDelete, ""))
 	if err = w.readFinalState(ctx); err != nil {
 		err = fmt.Errorf("read after the last fault: %w", err)
 	}
-	return errors.Join(faultError, err, w.checkTrash(ctx), reportResults(w, c, selected.requiredEvents))
+	if c.hasHardware() {
+		cachingError = errors.Join(cachingError, w.checkCaching(ctx, "after the faults"))
+	}
+	return errors.Join(faultError, err, cachingError, w.checkTrash(ctx), reportResults(w, c, selected.requiredEvents))
 }
 
 func connectWorkload(ctx context.Context, c *cluster, groups []*group) (*workload, error) {
 	accessKeyID, secret := c.getVariable("AWS_ACCESS_KEY_ID"), c.getVariable("AWS_SECRET_ACCESS_KEY")
-	native, err := client.Dial(ctx, client.Config{Endpoints: c.getList("RINGCACHE_ENDPOINTS"), AccessKeyID: accessKeyID, SecretAccessKey: secret})
+	native, err := c.dialNative(ctx, "")
 	if err != nil {
 		return nil, err
 	}
-	w := &workload{recorder: recorder{counts: map[string]int{}, errorCounts: map[string]int{}}, groups: groups, native: nativeEndpoint{native}}
-	w.cluster = c
+	w := &workload{recorder: c.recorder, cluster: c, groups: groups, native: native}
 	w.endpoints = map[string]endpoint{"native": w.native}
 	for index, url := range c.getList("RINGCACHE_S3_ENDPOINTS") {
 		if w.endpoints[fmt.Sprintf("s3 worker %d", index)], err = newS3Endpoint(url, accessKeyID, secret, newTransport()); err != nil {
@@ -178,9 +200,13 @@ func reportResults(w *workload, c *cluster, requiredEvents []string) error {
 	printCounts("Errors", w.errorCounts)
 	printCounts("Totals", totals)
 	w.printPhases()
-	violationCounts := map[string]int{}
+	violationCounts, kindCounts, printedCounts := map[string]int{}, map[string]int{}, map[string]int{}
 	for _, v := range w.violations {
-		if violationCounts[v.promise]++; violationCounts[v.promise] <= 40 {
+		violationCounts[v.promise]++
+		// Each kind is printed a few times, so that a frequent one hides no other.
+		kind := v.promise + ": " + variablePattern.ReplaceAllString(v.detail, "_")
+		if kindCounts[kind]++; kindCounts[kind] <= 5 && printedCounts[v.promise] < 100 {
+			printedCounts[v.promise]++
 			fmt.Printf("%s violated: %s\n", v.promise, v.detail)
 		}
 	}

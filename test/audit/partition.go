@@ -25,7 +25,6 @@ func (c *cluster) startProxies() error {
 	if *basePort == 0 {
 		return errors.New("-base-port is 0, but -partitions needs fixed ports")
 	}
-	c.command.Args = append(c.command.Args, "--worker-flag=--advertise-host="+proxyHost)
 	c.network.GetWorkerPIDs = func() (processIDs []int) {
 		for index, text := range c.getList("RINGCACHE_WORKER_PIDS") {
 			if !c.isRunning(text) {
@@ -58,7 +57,7 @@ func getNativePort(index int) string { return strconv.Itoa(*basePort + 10*(index
 // findRestartedWorker returns the process ID of the worker at index, or an empty string. cluster.env has it only once the
 // worker is ready, which is after the worker has dialed its peers.
 func (c *cluster) findRestartedWorker(index int) string {
-	paths, _ := filepath.Glob("/proc/" + strconv.Itoa(c.command.Process.Pid) + "/task/*/children")
+	paths, _ := filepath.Glob("/proc/" + strconv.Itoa(c.parentID) + "/task/*/children")
 	for _, path := range paths {
 		children, _ := os.ReadFile(path)
 		for processID := range strings.FieldsSeq(string(children)) {
@@ -82,6 +81,7 @@ func (c *cluster) partitionWorker(ctx context.Context, index int, duration time.
 		{"cannot send to peers", func(from, to int) bool { return from == index && to >= 0 }},
 		{"cannot receive from peers", func(from, to int) bool { return to == index && from >= 0 }},
 	}
+	c.markFaulted(index)
 	kind := kinds[rand.N(len(kinds))]
 	log.Printf("worker %d %s for %v", index, kind.name, duration)
 	defer c.network.Partition(kind.isBlocked)()

@@ -19,20 +19,21 @@ var hasAllInterfaces = flag.Bool("all-interfaces", false, "also use a gateway, t
 // minDelays limits the rate of each client, by endpoint, where a request starts a process or blocks a thread, or reaches the store.
 var minDelays = map[string]time.Duration{
 	"cli": time.Second, "mount": 30 * time.Millisecond, strictNativeName: 30 * time.Millisecond, strictS3Name: 30 * time.Millisecond,
+	"cli strict": 2 * time.Second, "mount strict": 200 * time.Millisecond, "gateway strict": 200 * time.Millisecond, "python strict": 200 * time.Millisecond,
 }
 
 // errNotApplied marks an error of a program that proves that its write was not applied.
 var errNotApplied = errors.New("not applied")
 
 // startProgram starts a ringcache command that runs until stopProcesses, and waits until checkReady succeeds.
-func (c *cluster) startProgram(ctx context.Context, name string, checkReady func() error, arguments ...string) error {
+func (c *cluster) startProgram(ctx context.Context, name, endpointName string, checkReady func() error, arguments ...string) error {
 	logFile, err := os.Create(filepath.Join(c.directory, "logs", name+".log"))
 	if err != nil {
 		return err
 	}
 	defer logFile.Close()
-	command := exec.Command(c.command.Path, arguments...)
-	command.Env, command.Stderr = c.getClientEnvironment(), logFile
+	command := exec.Command(c.binary, arguments...)
+	command.Env, command.Stderr = c.getClientEnvironment(endpointName), logFile
 	if err := command.Start(); err != nil {
 		return err
 	}
@@ -45,9 +46,15 @@ func (c *cluster) startProgram(ctx context.Context, name string, checkReady func
 	return nil
 }
 
+// readyName is an object that shows that a program is ready, and keeps the directory that the mount renames from.
+const readyName = "sources/ready"
+
+func (c *cluster) startMount(ctx context.Context, root, endpointName string) error {
+	checkMount := func() error { _, err := os.Stat(filepath.Join(root, readyName)); return err }
+	return errors.Join(os.Mkdir(root, 0o755), c.startProgram(ctx, filepath.Base(root), endpointName, checkMount, "mount", bucketURL, root))
+}
+
 func (w *workload) addProgramEndpoints(ctx context.Context, c *cluster) error {
-	// This object shows that a program is ready, and keeps the directory that the mount renames from.
-	const readyName = "sources/ready"
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
@@ -59,14 +66,13 @@ func (w *workload) addProgramEndpoints(ctx context.Context, c *cluster) error {
 		return err
 	}
 	checkGateway := func() error { _, err := gateway.headObject(ctx, readyName); return err }
-	err = c.startProgram(ctx, "gateway", checkGateway, "gateway", "--listen", address)
+	err = c.startProgram(ctx, "gateway", "gateway", checkGateway, "gateway", "--listen", address)
 	mount := &mountEndpoint{readRoot: filepath.Join(c.directory, "read-mount"), writeRoot: filepath.Join(c.directory, "write-mount")}
 	for _, root := range []string{mount.readRoot, mount.writeRoot} {
-		checkMount := func() error { _, err := os.Stat(filepath.Join(root, readyName)); return err }
-		err = errors.Join(err, os.Mkdir(root, 0o755), c.startProgram(ctx, filepath.Base(root), checkMount, "mount", bucketURL, root))
+		err = errors.Join(err, c.startMount(ctx, root, "mount"))
 	}
 	w.endpoints["gateway"], w.endpoints["mount"] = gateway, mount
-	w.endpoints["cli"] = &cliEndpoint{c.command.Path, c.getClientEnvironment()}
+	w.endpoints["cli"] = &cliEndpoint{c.binary, c.getClientEnvironment("cli")}
 	return err
 }
 

@@ -81,9 +81,9 @@ func installPythonPackage(ctx context.Context, directory, binary string) error {
 	)
 }
 
-func startPython(ctx context.Context, c *cluster) (*pythonEndpoint, error) {
-	directory := filepath.Join(c.directory, "python")
-	if err := installPythonPackage(ctx, directory, c.command.Path); err != nil {
+func startPython(ctx context.Context, c *cluster, endpointName string) (*pythonEndpoint, error) {
+	directory := filepath.Join(c.directory, strings.ReplaceAll(endpointName, " ", "-"))
+	if err := installPythonPackage(ctx, directory, c.binary); err != nil {
 		return nil, err
 	}
 	address := &net.UnixAddr{Name: filepath.Join(directory, "socket")}
@@ -99,7 +99,7 @@ func startPython(ctx context.Context, c *cluster) (*pythonEndpoint, error) {
 	}
 	defer listenerFile.Close()
 	process := exec.Command(*pythonCommand, "-c", pythonDriver)
-	process.Dir, process.Env, process.Stderr, process.ExtraFiles = directory, c.getClientEnvironment(), os.Stderr, []*os.File{listenerFile}
+	process.Dir, process.Env, process.Stderr, process.ExtraFiles = directory, c.getClientEnvironment(endpointName), os.Stderr, []*os.File{listenerFile}
 	dial := func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", address.Name) }
 	transport := &http.Transport{DialContext: dial, MaxIdleConnsPerHost: 128}
 	return &pythonEndpoint{process, &http.Client{Transport: transport}}, process.Start()
@@ -231,11 +231,14 @@ func (w *workload) readPythonBatch(ctx context.Context, g *group) {
 
 // computeETag returns the ETag of data as a multipart upload if k has such a write, and otherwise that of a PUT.
 func (k *key) computeETag(data []byte) string {
-	multipartETag, putETag := computeMultipartETag(data), fmt.Sprintf("%x", md5.Sum(data))
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if _, isKnown := k.indexByETag[multipartETag]; isKnown {
-		return multipartETag
+	for _, computeCandidate := range []func([]byte) string{computeStreamedETag, computeMultipartETag} {
+		etag := computeCandidate(data)
+		k.mutex.Lock()
+		_, isKnown := k.indexByETag[etag]
+		k.mutex.Unlock()
+		if isKnown {
+			return etag
+		}
 	}
-	return putETag
+	return fmt.Sprintf("%x", md5.Sum(data))
 }

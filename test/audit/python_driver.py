@@ -47,6 +47,8 @@ def run_operation(operation, request):
         case "put":
             with client.create(path, attributes=request["Attributes"]) as file:
                 file.write(base64.b64decode(request["Data"]))
+        case "prefetch":
+            client.prefetch(request["Paths"])
         case "copy":
             client.copy(*request["Paths"])
         case "delete":

@@ -85,14 +85,23 @@ type recorder struct {
 }
 
 // variablePattern matches the parts of an error message that differ between requests.
-var variablePattern = regexp.MustCompile(`\w+ "http[^"]*"|http://\S*|[0-9][0-9a-f.:]*`)
+var variablePattern = regexp.MustCompile(`\w+ "http[^"]*"|http://\S*|/\S*-mount/\S*|[0-9][0-9a-f.:]*`)
+
+// normalizeError returns the message of err without its variable parts. Of a program's output it keeps the first error.
+func normalizeError(err error) string {
+	message := err.Error()
+	if _, rest, ok := strings.Cut(message, "ringcache: "); ok {
+		message, _, _ = strings.Cut(rest, "\n")
+	}
+	return variablePattern.ReplaceAllString(message, "_")
+}
 
 func (r *recorder) countRequest(operation string, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err != nil {
 		operation += " (failed)"
-		r.errorCounts[variablePattern.ReplaceAllString(err.Error(), "_")]++
+		r.errorCounts[normalizeError(err)]++
 	}
 	r.counts[operation]++
 }

@@ -45,9 +45,11 @@ func (c *cluster) addStoreFaults() (err error) {
 
 // drainWorker runs `ringcache drain`, and then terminates the worker so that it is restarted.
 func (c *cluster) drainWorker(ctx context.Context, processID string) error {
-	workerID := fmt.Sprintf("worker-%d", slices.Index(c.getList("RINGCACHE_WORKER_PIDS"), processID))
-	command := exec.CommandContext(ctx, c.command.Path, "drain", workerID)
-	command.Env = c.getClientEnvironment()
+	index := slices.Index(c.getList("RINGCACHE_WORKER_PIDS"), processID)
+	c.markFaulted(index)
+	workerID := fmt.Sprintf("worker-%d", index)
+	command := exec.CommandContext(ctx, c.binary, "drain", workerID)
+	command.Env = c.getClientEnvironment("")
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("ringcache drain %s: %w: %s", workerID, err, output)
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/md5"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -43,6 +44,8 @@ type group struct {
 	isCommitted bool
 	// abandonsWrites cancels the write at abandonedWriteIndex of each key, and allows writes after an unknown outcome.
 	abandonsWrites bool
+	// isSteady means that every key is seeded, never changes and has no rule, so that "What a fault costs" applies to its reads.
+	isSteady bool
 	// avoidsPrograms keeps a job off the mount and the CLI, whose queues would otherwise limit its request rate.
 	avoidsPrograms bool
 	// runJob, if it is not nil, replaces the readers, writers and listers.
@@ -73,7 +76,7 @@ func addKeys(groups []*group) []*group {
 			}
 			g.keys = append(g.keys, newKey(name))
 		}
-		for index := range g.recentKeys {
+		for index := 0; index < len(g.recentKeys) && len(g.keys) > 0; index++ {
 			g.recentKeys[index].Store(g.keys[0])
 		}
 	}
@@ -99,7 +102,7 @@ func (g *group) chooseWriteKey() *key {
 }
 
 type workload struct {
-	recorder
+	*recorder
 	cluster *cluster
 	groups  []*group
 	store   s3Endpoint
@@ -107,6 +110,9 @@ type workload struct {
 	python  *pythonEndpoint
 	// endpoints has the native client, the Python package, each worker's S3 endpoint and any programs, by name.
 	endpoints map[string]endpoint
+	// strictReaders has further endpoints that only read and list, such as strictPython.
+	strictReaders map[string]endpoint
+	strictPython  *pythonEndpoint
 }
 
 // visitKeys calls visit for every key. The groups run concurrently, because the store limits each prefix's request rate.
@@ -128,7 +134,7 @@ func (w *workload) visitKeys(visit func(g *group, index int) error) error {
 // seedStore writes nine keys in ten straight to the store. The outcomes are in the histories.
 func (w *workload) seedStore(ctx context.Context) {
 	_ = w.visitKeys(func(g *group, index int) error {
-		if index%10 != 9 && g.activeCount == 0 {
+		if (index%10 != 9 || g.isSteady) && g.activeCount == 0 {
 			w.writeKey(ctx, g, g.keys[index], "store", w.store, "put")
 		}
 		return nil
@@ -152,8 +158,8 @@ func (w *workload) runClients(ctx context.Context) {
 	}
 	operations := []string{"put", "put", "put", "delete", "delete", "copy", "multipart"}
 	for _, g := range w.groups {
-		if *changesRules {
-			clients.Go(func() { w.changeRules(ctx, g, &cliEndpoint{w.cluster.command.Path, w.cluster.getClientEnvironment()}) })
+		if *changesRules && !g.isSteady {
+			clients.Go(func() { w.changeRules(ctx, g, w.cluster.newCLI()) })
 		}
 		if g.runJob != nil {
 			clients.Go(func() { g.runJob(&job{workload: w, group: g}, ctx) })
@@ -170,8 +176,10 @@ func (w *workload) runClients(ctx context.Context) {
 			startWriters("store", w.store)
 			startWriters("store", w.store)
 		}
-		for name, e := range w.endpoints {
-			startWriters(name, e)
+		for name, e := range w.getReaders() {
+			if w.strictReaders[name] == nil {
+				startWriters(name, e)
+			}
 			readerCount := g.readerCount
 			if e == w.native {
 				readerCount *= 3
@@ -201,7 +209,11 @@ func (w *workload) readKey(ctx context.Context, g *group, k *key, source *string
 		recordLostPythonRead(start, k)
 	}
 	if ctx.Err() == nil || o.end-start > requestTimeout/2 { // otherwise shortTimeout has expired
-		w.recordLatency(g, getInterfaceName(*source)+"read", start, err)
+		failure := err
+		if g.isSteady { // otherwise an overwrite can have cut the body short
+			failure = cmp.Or(err, a.readError)
+		}
+		w.recordLatency(g, w.getRequestClass(*source)+"read", start, failure)
 	}
 	if w.countRequest(getInterfaceName(*source)+operation, cmp.Or(err, a.readError)); err == nil {
 		w.recordAnswer(k, o, &a)
@@ -237,7 +249,7 @@ func (w *workload) listGroup(ctx context.Context, g *group, source *string, e en
 	err := e.listPages(ctx, g.prefix, []string{"", "/"}[rand.N(2)], g.pageSize, func(p *page) { w.recordPage(g.prefix, g.keys, p, source) })
 	recordLostResponse(*source, start, err, g.keys...)
 	w.countRequest(getInterfaceName(*source)+"list", err)
-	w.recordLatency(g, getInterfaceName(*source)+"list", start, err)
+	w.recordLatency(g, w.getRequestClass(*source)+"list", start, err)
 }
 
 // syncPrefix syncs the keys of g under prefix. Only the staleness bound reveals a direct write to the others.
@@ -253,9 +265,11 @@ func (w *workload) syncPrefix(ctx context.Context, g *group, prefix string) {
 	}
 }
 
-func computeMultipartETag(data []byte) string {
+func computeMultipartETag(data []byte) string { return computePartsETag(slices.Chunk(data, partSize)) }
+
+func computePartsETag(parts iter.Seq[[]byte]) string {
 	var digests []byte
-	for part := range slices.Chunk(data, partSize) {
+	for part := range parts {
 		digest := md5.Sum(part)
 		digests = append(digests, digest[:]...)
 	}
@@ -276,6 +290,14 @@ func prepareWrite(ctx context.Context, name string, e endpoint, operation string
 		sourceName := fmt.Sprintf("sources/%d", record.seed)
 		return func(ctx context.Context) error { return e.copyObject(ctx, name, sourceName) }, e.putObject(ctx, sourceName, data, record.seed)
 	}
+	if _, isS3 := e.(s3Endpoint); !isS3 {
+		record.etag = computeStreamedETag(data)
+	}
+	if operation == "abort" {
+		return func(ctx context.Context) error {
+			return e.(nativeEndpoint).streamObject(ctx, name, data, client.PutOptions{}, true)
+		}, nil
+	}
 	return func(ctx context.Context) error { return e.putObject(ctx, name, data, record.seed) }, nil
 }
 
@@ -285,8 +307,8 @@ func (w *workload) writeKey(ctx context.Context, g *group, k *key, endpointName 
 	}
 	record := write{seed: rand.Uint64(), size: g.minSize + rand.N(g.maxSize-g.minSize), isDirect: e == w.store, isFromPython: e == w.python}
 	if _, isS3 := e.(s3Endpoint); !isS3 {
-		record.lacksSeedHeader = e != w.native && e != w.python
-		record.size = min(record.size, 8<<20) // above this the client chooses the parts, and so the ETag
+		_, isNative := e.(nativeEndpoint)
+		record.lacksSeedHeader = !isNative && e != w.python
 		operation = strings.Replace(operation, "multipart", "put", 1)
 	}
 	send, err := prepareWrite(ctx, k.name, e, operation, &record)
@@ -320,7 +342,12 @@ func (w *workload) writeKey(ctx context.Context, g *group, k *key, endpointName 
 		failure = nil // findImmutabilityViolations checks it
 	}
 	if timeout == requestTimeout { // otherwise the write is abandoned on purpose
-		w.recordLatency(g, getInterfaceName(endpointName)+"write", record.start, failure)
+		w.recordLatency(g, w.getRequestClass(endpointName)+"write", record.start, failure)
+	}
+	if err == nil && record.size > maxSinglePutSize && operation != "copy" && operation != "delete" {
+		w.countRequest(getInterfaceName(endpointName)+"streamed write", nil)
+	} else if operation == "abort" {
+		w.countRequest("native abort", nil)
 	}
 	if hasMessage(err, refusalMessage) {
 		w.countRequest(refusedWriteCounter, nil)
