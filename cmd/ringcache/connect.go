@@ -70,6 +70,19 @@ func (s clientSettings) getDialConfig() rpc.DialConfig {
 	return dial
 }
 
+func (f *clientFlags) runWithRouter(ctx context.Context, run func(*router.Router) error) error {
+	settings, err := f.loadSettings(ctx)
+	if err != nil {
+		return err
+	}
+	cluster, err := settings.dialRouter(ctx, 0)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	return run(cluster)
+}
+
 // dialRouter connects below the public client. A readAheadBytes of 0 selects the default.
 func (s clientSettings) dialRouter(ctx context.Context, readAheadBytes int64) (*router.Router, error) {
 	cluster, err := router.Dial(ctx, s.endpoints, router.Config{Dial: s.getDialConfig(), ReadAheadBytes: readAheadBytes, Zone: s.zone})

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"strings"
 
@@ -47,17 +46,4 @@ func runWithSelection(
 		return flags.runWithRouter(command.Context(), func(cluster *router.Router) error { return run(cluster, selection) })
 	}
 	return command
-}
-
-func (f *clientFlags) runWithRouter(ctx context.Context, run func(*router.Router) error) error {
-	settings, err := f.loadSettings(ctx)
-	if err != nil {
-		return err
-	}
-	cluster, err := settings.dialRouter(ctx, 0)
-	if err != nil {
-		return err
-	}
-	defer cluster.Close()
-	return run(cluster)
 }

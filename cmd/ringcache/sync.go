@@ -26,40 +26,35 @@ func newSyncCommand() *cobra.Command {
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "treat each path as a prefix")
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		ctx := command.Context()
 		paths, err := parseRemotePaths(arguments)
 		if err != nil {
 			return err
 		}
-		settings, err := flags.loadSettings(ctx)
-		if err != nil {
-			return err
-		}
-		cluster, err := settings.dialRouter(ctx, 0)
-		if err != nil {
-			return err
-		}
-		defer cluster.Close()
-		var errs []error
-		bucketErrors := map[string]error{}
-		for _, path := range paths {
-			sync, kind := cluster.Sync, "path"
-			if *isRecursive || strings.HasSuffix(string(path), "/") {
-				sync, kind = cluster.SyncPrefix, "prefix"
-			}
-			err := sync(ctx, path)
-			if _, isChecked := bucketErrors[path.Bucket()]; err == nil && !isChecked {
-				bucketErrors[path.Bucket()] = rejectMissingBucket(ctx, cluster, path.Bucket())
-			}
-			if err = cmp.Or(err, bucketErrors[path.Bucket()]); err == nil {
-				err = printResult(command, map[string]string{kind: config.FormatRemotePath(path)}, "synced %s %s",
-					kind, formatPath(path))
-			}
-			errs = append(errs, wrapPathError(path, err))
-		}
-		return errors.Join(errs...)
+		return flags.runWithRouter(command.Context(), func(cluster *router.Router) error { return syncPaths(command, cluster, paths, *isRecursive) })
 	}
 	return command
+}
+
+func syncPaths(command *cobra.Command, cluster *router.Router, paths []object.Path, isRecursive bool) error {
+	ctx := command.Context()
+	var errs []error
+	bucketErrors := map[string]error{}
+	for _, path := range paths {
+		sync, kind := cluster.Sync, "path"
+		if isRecursive || strings.HasSuffix(string(path), "/") {
+			sync, kind = cluster.SyncPrefix, "prefix"
+		}
+		err := sync(ctx, path)
+		if _, isChecked := bucketErrors[path.Bucket()]; err == nil && !isChecked {
+			bucketErrors[path.Bucket()] = rejectMissingBucket(ctx, cluster, path.Bucket())
+		}
+		if err = cmp.Or(err, bucketErrors[path.Bucket()]); err == nil {
+			err = printResult(command, map[string]string{kind: config.FormatRemotePath(path)}, "synced %s %s",
+				kind, formatPath(path))
+		}
+		errs = append(errs, wrapPathError(path, err))
+	}
+	return errors.Join(errs...)
 }
 
 // rejectMissingBucket fails only if the store says that bucket does not exist, because a sync itself needs no store.

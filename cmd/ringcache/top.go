@@ -55,16 +55,11 @@ func (f *topFlags) run(command *cobra.Command) error {
 	case !isValidPrice(f.prices.Read) || !isValidPrice(f.prices.Write):
 		return fmt.Errorf("--read-price is %g and --write-price is %g, expected 0 to 1e9", f.prices.Read, f.prices.Write)
 	}
+	return f.client.runWithRouter(command.Context(), func(cluster *router.Router) error { return f.printReports(command, cluster) })
+}
+
+func (f *topFlags) printReports(command *cobra.Command, cluster *router.Router) error {
 	ctx := command.Context()
-	settings, err := f.client.loadSettings(ctx)
-	if err != nil {
-		return err
-	}
-	cluster, err := settings.dialRouter(ctx, 0)
-	if err != nil {
-		return err
-	}
-	defer cluster.Close()
 	workers, err := readUsage(ctx, cluster, nil)
 	for count := 0; err == nil && (f.reportCount == 0 || count < f.reportCount); count++ {
 		if clock.Sleep(ctx, f.interval) != nil {

@@ -26,6 +26,16 @@ func (s *script) cutOffAll() []*worker {
 	return s.cutOff(s.workers...)
 }
 
+// expectRestoreWaitsForOutageLease restores backup and starts a new worker, while the ring is cut off.
+func (s *script) expectRestoreWaitsForOutageLease(backup *controlPrefix) {
+	old := s.cutOffAll()
+	s.restoreControlPrefix(backup)
+	s.startNewWorker()
+	s.wait(45 * time.Second)
+	s.expectLeases(true, old...)
+	s.expectTakeover(15*time.Second, 35*time.Second, old...)
+}
+
 // The restored document does not show the outage lease of the ring that it has undone.
 func TestScriptRestoreFromBeforeTheOutageLeaseWaitsForIt(t *testing.T) {
 	for _, earlierLease := range []time.Duration{0, outageLease / 3} {
@@ -35,13 +45,7 @@ func TestScriptRestoreFromBeforeTheOutageLeaseWaitsForIt(t *testing.T) {
 		} {
 			t.Run(name+" with "+earlierLease.String(), func(t *testing.T) {
 				s := newOutageScript(t, 2, earlierLease)
-				backup := s.restartWithOutageLease(stop)
-				old := s.cutOffAll()
-				s.restoreControlPrefix(backup)
-				s.startNewWorker()
-				s.wait(45 * time.Second)
-				s.expectLeases(true, old...)
-				s.expectTakeover(15*time.Second, 35*time.Second, old...)
+				s.expectRestoreWaitsForOutageLease(s.restartWithOutageLease(stop))
 			})
 		}
 	}
@@ -62,13 +66,7 @@ func TestScriptConfirmationCoversTheLaterEpochs(t *testing.T) {
 // The store shows the new worker what it would show after an orderly stop.
 func TestScriptRestoreOfDrainedRingWaitsForTheOutageLease(t *testing.T) {
 	s := newOutageScript(t, 2, outageLease)
-	backup := s.restartWithOutageLease(func(w *worker) { w.process.drain() })
-	old := s.cutOffAll()
-	s.restoreControlPrefix(backup)
-	s.startNewWorker()
-	s.wait(45 * time.Second)
-	s.expectLeases(true, old...)
-	s.expectTakeover(15*time.Second, 35*time.Second, old...)
+	s.expectRestoreWaitsForOutageLease(s.restartWithOutageLease(func(w *worker) { w.process.drain() }))
 }
 
 // Only the recorded lease tells the new worker that this is no first start.

@@ -3,7 +3,6 @@
 package fuse_test
 
 import (
-	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -69,21 +68,9 @@ func testImmutablePrefix(f fixture) {
 	}
 }
 
-// The loop makes more lookups than those after which the kernel caches a directory.
 func testStrictPrefix(f fixture) {
 	f.setRule("", "--staleness=0")
-	for version := range 50 {
-		content := fmt.Sprintf("version %02d", version)
-		f.putDirectly("a/b/file", content)
-		f.checkEqual("the file", f.readFile(f.getPath("a/b/file")), content)
-	}
-	f.checkNames("a/b", "file")
-	f.checkEqual("an absent file", f.readFile(f.getPath("a/b/new")), absent)
-	f.putDirectly("a/b/new", "new")
-	f.check(f.direct.Delete(f.Context(), f.getObjectPath("a/b/file"), object.MutationOptions{}))
-	f.checkNames("a/b", "new")
-	f.checkEqual("the deleted file", f.readFile(f.getPath("a/b/file")), absent)
-	f.checkNames("a", "b/")
+	f.checkDirectWritesAreSeen()
 	f.check(f.direct.Delete(f.Context(), f.getObjectPath("a/b/new"), object.MutationOptions{}))
 	_, err := os.Stat(f.getPath("a/b"))
 	f.checkError(err, fs.ErrNotExist)

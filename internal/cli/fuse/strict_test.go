@@ -23,21 +23,7 @@ func TestStrictMount(t *testing.T) {
 		f.check(f.direct.Delete(f.Context(), f.getObjectPath(key), object.MutationOptions{}))
 	}
 
-	// These are more lookups than those after which the kernel caches the directories of an ordinary mount.
-	for version := range 50 {
-		content := fmt.Sprintf("version %02d", version)
-		f.putDirectly("a/b/file", content)
-		f.checkEqual("the file", f.readFile(f.getPath("a/b/file")), content)
-	}
-
-	f.checkNames("a/b", "file")
-	f.checkEqual("an absent file", f.readFile(f.getPath("a/b/new")), absent)
-	f.putDirectly("a/b/new", "new")
-	deleteDirectly("a/b/file")
-	f.checkNames("a/b", "new")
-	f.checkEqual("the deleted file", f.readFile(f.getPath("a/b/file")), absent)
-
-	f.checkNames("a", "b/")
+	f.checkDirectWritesAreSeen()
 	f.putDirectly("a/b", "hides the directory")
 	_, err := os.Stat(f.getPath("a/b/new"))
 	f.checkError(err, syscall.ENOTDIR)
@@ -52,4 +38,23 @@ func TestStrictMount(t *testing.T) {
 	deleteDirectly("a/b/new")
 	_, err = os.Stat(f.getPath("a"))
 	f.checkError(err, fs.ErrNotExist)
+}
+
+// checkDirectWritesAreSeen leaves only the file a/b/new.
+func (f fixture) checkDirectWritesAreSeen() {
+	// These are more lookups than those after which the kernel caches the directories of an ordinary mount.
+	for version := range 50 {
+		content := fmt.Sprintf("version %02d", version)
+		f.putDirectly("a/b/file", content)
+		f.checkEqual("the file", f.readFile(f.getPath("a/b/file")), content)
+	}
+
+	f.checkNames("a/b", "file")
+	f.checkEqual("an absent file", f.readFile(f.getPath("a/b/new")), absent)
+	f.putDirectly("a/b/new", "new")
+	f.check(f.direct.Delete(f.Context(), f.getObjectPath("a/b/file"), object.MutationOptions{}))
+	f.checkNames("a/b", "new")
+	f.checkEqual("the deleted file", f.readFile(f.getPath("a/b/file")), absent)
+
+	f.checkNames("a", "b/")
 }
