@@ -38,9 +38,12 @@ type Config struct {
 	ReadAheadBytes int64
 	// RetryTimeout (default 30 s) is how long a request is sent again while its worker is unreachable.
 	RetryTimeout time.Duration
-	// Strict makes every stat, read and listing strict. See Client.Strict.
+	// Strict makes every stat, read and listing see direct writes at once, like Client.Strict. It is off because each then takes a
+	// store request, and fails with the store. Turn it on for files that others replace directly. See journal/strict-reads.md.
 	Strict bool
 	// Zone is the --zone of the workers from which objects over 64 KiB are read. If no worker has it, they are read from all.
+	// It saves the transfers between zones. It is empty because each zone then caches its own copy. Set it if the data fits one zone's
+	// workers. See journal/zone-local-blocks.md.
 	Zone string
 }
 

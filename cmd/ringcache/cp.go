@@ -29,6 +29,8 @@ func newCpCommand() *cobra.Command {
 		Args: cobra.MinimumNArgs(2),
 	}
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "copy directories")
+	// --cached saves the store requests that follow a sync. It is off because the copy can then be as old as the staleness bound, and
+	// stays so. Use it where many hosts download the same files. See journal/changes-up-to-0.1.0.md.
 	isCached := command.Flags().Bool("cached", false,
 		"do not sync the sources first, and so possibly miss recent direct writes")
 	parallelism := addParallelFlag(command)

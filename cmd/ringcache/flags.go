@@ -48,6 +48,7 @@ func addClientFlags(command *cobra.Command) *clientFlags {
 // addReaderFlags is addClientFlags for a subcommand that stats, reads or lists objects.
 func addReaderFlags(command *cobra.Command) *clientFlags {
 	f := addClientFlags(command)
+	// client.Config.Strict has the trade-off.
 	command.Flags().BoolVar(&f.isStrict, "strict", false,
 		"ask the store on every stat, read and listing, so that direct writes are seen at once; bytes still come from the cache")
 	return f
@@ -95,7 +96,11 @@ func addServerFlags(command *cobra.Command) *serverFlags {
 		"TOML `file` of client access keys (default: the AWS_ACCESS_KEY_ID pair, with full access)")
 	flags.Var(config.NewStringList(&f.domains), "s3-domain",
 		"host `name` whose subdomains are buckets, for virtual-hosted URLs; repeatable")
+	// --access-log attributes single requests, which the metrics sum. It is off because its file grows without a bound. Turn it on to
+	// trace a client, or together with log rotation. See journal/usage.md.
 	flags.StringVar(&f.accessLogPath, "access-log", "", "`file` that gets one line of JSON for each client request, or - for standard output")
+	// TLS protects the traffic, and the tokens of roles. It is off because it needs a certificate and takes CPU time for every byte.
+	// Turn it on, here and with --tls at the clients, on an untrusted network. See journal/huge-page-arena.md.
 	flags.StringVar(&f.certificatePath, "tls-cert", "", "PEM `file` of the certificate chain; turns on TLS")
 	flags.StringVar(&f.privateKeyPath, "tls-key", "", "PEM `file` of the certificate's private key")
 	return f

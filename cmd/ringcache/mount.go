@@ -33,6 +33,8 @@ func newMountCommand() *cobra.Command {
 	flags.Var(&directReadSize, "direct-read-size", "file size from which reads bypass the page cache; 0 means never")
 	flags.BoolVar(&mount.AllowsOtherUsers, "allow-other", false, "give every local user the access of the key")
 	flags.BoolVar(&mount.IsReadOnly, "read-only", false, "mount read-only")
+	// --admin-listen gives the mount's metrics. It is off because each request is then measured, and each mount needs a port. Turn it on
+	// for a long-lived mount that is monitored. See journal/usage.md.
 	adminAddress := flags.String("admin-listen", "", "`host:port` of /healthz, /readyz, /metrics and /debug/pprof (default: none)")
 	clientFlags := addReaderFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {

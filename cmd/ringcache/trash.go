@@ -120,6 +120,8 @@ type trashFlags struct {
 
 func (f *trashFlags) add(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.retention, "trash-retention", trash.DefaultRetention, "how long the trash keeps a copy of a deleted or overwritten version")
+	// --no-trash saves the copies' storage, and the round trips before a delete or an overwrite. It is empty because a version that no
+	// client has seen is then lost. Set it for data that can be recomputed, or that must not be kept. See journal/trash.md.
 	flags.Var(config.NewStringList(&f.excludedPrefixes), "no-trash",
 		"s3://BUCKET/PREFIX/ `paths` whose versions are destroyed without a copy, although a client can have missed them")
 	flags.Var(config.NewStringList(&f.locations), "trash",

@@ -65,6 +65,7 @@ func newWorkerCommand() *cobra.Command {
 	flags.StringVar(&f.config.ID, "id", "",
 		"stable `name` that fixes the ring position (default: generated and kept in --data-dir)")
 	flags.IntVar(&f.config.Weight, "weight", 1, fmt.Sprintf("relative share of the ring, 1 to %d", ring.MaxWeight))
+	// datapath.Config has the trade-off of this flag, and membership/outage.go that of --outage-lease.
 	flags.BoolVar(&f.config.FillsZoneFromStore, "zone-fill-from-store", false,
 		"fetch the blocks that this zone lacks from the store, even if another zone has them, unless they are pinned")
 	flags.StringVar(&f.config.Zone, "zone", "", "`name` of the availability zone or rack whose workers can fail together")

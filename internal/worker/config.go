@@ -28,7 +28,9 @@ type Config struct {
 	StoreEndpoint string
 	// StoreName is equal on every worker. If it is empty, the store's URL is the name.
 	StoreName string
-	// AllowsUnconditionalWrites permits the mutations whose conditions the store ignores.
+	// AllowsUnconditionalWrites permits the mutations whose conditions the store ignores, which otherwise get 501. It is off because
+	// one that the store applies late can undo an acknowledged write. Turn it on for such a store if its buckets have versioning.
+	// See journal/bugs/late-mutation-undid-later-write.md.
 	AllowsUnconditionalWrites bool
 	// Control is the prefix, ending in a slash, that holds the ring document. Clients cannot reach it.
 	Control object.Path

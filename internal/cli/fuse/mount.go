@@ -35,7 +35,8 @@ type Config struct {
 	// small reads are then 17 times as fast and the processes of a host share one copy. Set it for a single reader with 1 MiB calls on
 	// a mount without root, which it makes about twice as fast. See journal/mount-reads.md.
 	DirectReadSize int64
-	// AllowsOtherUsers gives every local user the access of the client's key.
+	// AllowsOtherUsers gives every local user the access of the client's key. It is off because that includes users who have no
+	// key. Turn it on if the readers run as other users, as in containers. See journal/csi.md.
 	AllowsOtherUsers bool
 	IsReadOnly       bool
 	// Wrap, if it is not nil, returns the file system that receives the kernel's requests.

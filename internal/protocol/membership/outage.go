@@ -7,8 +7,9 @@ import (
 	"github.com/loxbridge/ringcache/internal/ring"
 )
 
-// This file is S15. Settings.OutageLease is 0 by default, because a ring that has lost all its members then waits that long
-// instead of a store lease. It suits rings that serve mostly files under long rules. See journal/outage-lease.md.
+// This file is S15. Settings.OutageLease keeps files under long rules readable in an outage of the store. It is 0 by default,
+// because a ring that has lost all its members then waits that long instead of a store lease.
+// Set it for rings that serve mostly files under long rules. See journal/outage-lease.md.
 
 // getStoreLeaseExpiry returns the end of the store lease, or of the outage lease that replaces it.
 func (m *Machine) getStoreLeaseExpiry() clock.Time {

@@ -105,9 +105,9 @@ type Config struct {
 	SelfCopyChangesVersion bool
 	// Zone is that of this worker.
 	Zone string
-	// FillsZoneFromStore keeps this worker from copying blocks from other zones. That saves their
-	// transfer fee, but preloaded data is fetched again by each zone. Turn it on where those fees matter more than the first
-	// read's time. See journal/zone-local-blocks.md.
+	// FillsZoneFromStore keeps this worker from copying blocks from other zones. That saves their transfer fee. It is off because
+	// each zone then fetches preloaded data again. Turn it on where those fees matter more than the first read's time.
+	// See journal/zone-local-blocks.md.
 	FillsZoneFromStore bool
 }
 

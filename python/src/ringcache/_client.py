@@ -49,9 +49,12 @@ class Client:
     RINGCACHE_ZONE or RINGCACHE_CONFIG, and from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or the AWS profile.
 
     With `strict`, on the client or on one call, a stat, read or listing is answered by a store request that starts
-    after the call, so it sees every direct write. The bytes of that version still come from the cache.
+    after the call, so it sees every direct write. The bytes of that version still come from the cache. It is off
+    because each call then waits for the store. Use it for files that others replace directly (journal/strict-reads.md).
 
-    With `zone`, objects over 64 KiB are read from the workers that have that --zone.
+    With `zone`, objects over 64 KiB are read from the workers that have that --zone, which saves the transfers between
+    zones. It is unset because each zone then caches its own copy. Set it if the data fits one zone's workers
+    (journal/zone-local-blocks.md).
     """
 
     def __init__(
@@ -264,6 +267,9 @@ class Client:
 
     def delete(self, path: str, *, permanent: bool = False) -> None:
         """Delete an object. An absent path is not an error. With `permanent`, the trash gets no copy.
+
+        `permanent` saves the copy's time and storage. It is off because a direct write that nobody has read is then
+        lost. Use it to erase data, or for data that can be recomputed (journal/trash.md).
 
         This raises VersionChangedError if the last read of `path` has missed a direct write.
         """
