@@ -38,3 +38,15 @@ func DecodeAsEveryResponse(payload []byte) {
 func (s *Server) MarkHot(listing *object.ListRequest) {
 	s.hotPaths.classification.Store(&hotClassification{listing.HashListing(), math.MaxInt64, Hot})
 }
+
+// CountHotSamples returns how many samples of the detector's current window are of listing.
+func (s *Server) CountHotSamples(listing *object.ListRequest) (count int) {
+	s.hotPaths.mutex.Lock()
+	defer s.hotPaths.mutex.Unlock()
+	for _, hash := range s.hotPaths.hashes[:s.hotPaths.sampleCount] {
+		if hash == listing.HashListing() {
+			count++
+		}
+	}
+	return count
+}

@@ -123,6 +123,24 @@ func TestZoneLocalReads(t *testing.T) {
 	)
 }
 
+func TestZoneCopiesOutlastTheirMetadata(t *testing.T) {
+	longtest.Require(t)
+	const stalenessBound = 2 * time.Second
+	f := newFixture(t, startZonedCluster(t, 6, "--staleness-bound="+stalenessBound.String()))
+	// Few files keep range sync from renewing them.
+	datasets := []*dataset.Dataset{f.addDataset("prefix=small/,count=12,size=100KB"), f.addDataset("prefix=medium/,count=12,size=1500KB")}
+	_, session := f.dialInZone(0)
+	zoneData{datasets: datasets}.read(session)
+	time.Sleep(stalenessBound)
+	for _, d := range datasets {
+		actual := f.measureTraffic(func() { zoneData{datasets: []*dataset.Dataset{d}}.read(session) })
+		// The hedge of a slow read goes to a worker without the file.
+		if byteCount := d.Count * d.Fingerprint(0).Size; 2*(actual.storeBytes+actual.otherZoneBytes) >= byteCount {
+			t.Errorf("the read of %d expired bytes caused %+v, expected under half of them from outside the zone", byteCount, actual)
+		}
+	}
+}
+
 func testEveryReadStaysInZone(f *fixture) {
 	data := f.addZoneData()
 	routes, session := f.dialInZone(0)
@@ -357,7 +375,7 @@ func TestZoneFillFromStore(t *testing.T) {
 	d := f.addDataset("prefix=d/,count=1,size=160MiB")
 	f.runOnData("preload")
 	_, session := f.dialInZone(0)
-	if actual := f.measureTraffic(func() { expectObject(session, d, 0) }); actual.otherZoneBytes > native.BlockSize {
-		t.Errorf("the read caused %+v, expected no block from other zones", actual)
+	if actual := f.measureTraffic(func() { expectObject(session, d, 0) }); actual.otherZoneBytes > native.BlockSize || actual.storeBytes == 0 {
+		t.Errorf("the read caused %+v, expected the zone's missing blocks from the store, and none from other zones", actual)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 )
@@ -19,7 +20,8 @@ func testColdFilesOfSeveralBlocks(f fixture) {
 	f = f.startOwnMount()
 	const fileCount = 4
 	content := string(dataset.Generate(3, 2_828_486))
-	// A busy machine can delay a first block until its lookup gives up on it.
+	// A busy machine can delay a first block until its lookup gives up on it. Only a round with so slow a read is repeated.
+	const firstBlockTimeout = time.Second
 	roundCount := 0
 	f.waitUntil("each file of a round takes one GET and no HEAD", func() bool {
 		roundCount++
@@ -27,12 +29,23 @@ func testColdFilesOfSeveralBlocks(f fixture) {
 		for index := range fileCount + 1 {
 			f.putDirectly(fmt.Sprint(prefix, index), content)
 		}
-		f.checkMounted(prefix+"0", content)
+		var slowest time.Duration
+		readFile := func(index int) {
+			startedAt := time.Now()
+			f.checkMounted(fmt.Sprint(prefix, index), content)
+			slowest = max(slowest, time.Since(startedAt))
+		}
+		readFile(0)
 		getHeadCount, getGetCount := f.countRequests(prefix, "HeadObject"), f.countRequests(prefix, "GetObject")
 		for index := range fileCount {
-			f.checkMounted(fmt.Sprint(prefix, index+1), content)
+			readFile(index + 1)
 		}
-		return getHeadCount() == 0 && getGetCount() == fileCount
+		headCount, getCount := getHeadCount(), getGetCount()
+		isExpected := headCount == 0 && getCount == fileCount
+		if !isExpected && slowest < firstBlockTimeout {
+			f.Fatalf("%d files took %d HEADs and %d GETs, expected one GET each; the slowest read took %v", fileCount, headCount, getCount, slowest)
+		}
+		return isExpected
 	})
 }
 

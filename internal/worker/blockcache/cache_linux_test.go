@@ -30,7 +30,7 @@ func countResidentBytes(t *testing.T, cache *Cache) (byteCount int64) {
 
 func TestLowerLimitReturnsPagesToTheKernel(t *testing.T) {
 	for _, configuredLimit := range []int64{64 * mebibyte, minHugePageLimit} {
-		for _, size := range []int{4096, 225_000, 600_000, mebibyte} {
+		for _, size := range []int{4096, 225_000, 250_000, 600_000, mebibyte} {
 			cache := openCache(t, Config{MemoryLimit: configuredLimit})
 			cache.SetMemoryLimit(64 * mebibyte)
 			putBlocks(cache, "files", 72*mebibyte/size, size)
@@ -38,7 +38,7 @@ func TestLowerLimitReturnsPagesToTheKernel(t *testing.T) {
 				cache.SetMemoryLimit(limit)
 				minResident := limit * 3 / 4
 				if cache.slotPool.hasHugePages() && limit == 16*mebibyte { // The reserve for open segments is half of this limit.
-					minResident = (limit - cache.slotPool.getReservedBytes()) * 3 / 4
+					minResident = limit / 2 * 3 / 4
 				}
 				if resident := countResidentBytes(t, cache); resident > limit || resident < minResident {
 					t.Errorf("blocks of %d bytes: %d bytes are resident under a limit of %d (configured: %d)", size, resident, limit, configuredLimit)
