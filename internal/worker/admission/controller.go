@@ -48,7 +48,7 @@ type Config struct {
 	// OnExcess receives the access key and path of each such call. It must not call the Controller.
 	OnExcess func(accessKeyID string, path object.Path)
 	// IsRingSettled is false while calls can wait for a takeover or a lease. They must not be refused, so all are started,
-	// unless the queue has just overflowed.
+	// unless the worker already has a backlog.
 	IsRingSettled func() bool
 	// GetStoreEstimate returns the store's latencies, and how long requests for path wait in the store scheduler.
 	GetStoreEstimate func(path object.Path) scheduler.Estimate
@@ -129,10 +129,11 @@ func (c *Controller) isOverloaded() bool {
 	return c.isLimiting(time.Now())
 }
 
-// isLimiting stays true in a takeover that follows an overflow. An overloaded worker's lease can lapse briefly, and starting its
-// whole queue then would delay the heartbeats that renew it.
+// isLimiting is false in a takeover, unless more calls wait than the limit or the queue has just overflowed. Starting a backlog
+// at once delays the heartbeats until the worker is removed, and that takeover would start the backlog of every other worker.
 func (c *Controller) isLimiting(now time.Time) bool {
-	return c.hasLimit(now) && (c.config.IsRingSettled() || now.Sub(c.overflowedAt) < excessPeriod)
+	hasBacklog := float64(c.getWaitingCount()) > c.limit.slotCount || now.Sub(c.overflowedAt) < excessPeriod
+	return c.hasLimit(now) && (hasBacklog || c.config.IsRingSettled())
 }
 
 func (c *Controller) hasLimit(now time.Time) bool {
