@@ -24,6 +24,10 @@ type memoryBudget struct {
 	cacheable, metadata int64
 }
 
+// minEnforcedMemoryLimit is the lowest limit that holds in an overload. The executable, minWaitingRequests and the room for
+// garbage do not shrink with the limit.
+const minEnforcedMemoryLimit = 256 << 20
+
 // maxBufferBudget is enough for each kind of buffer to fill a 100 Gbit/s link at the store's latency.
 const maxBufferBudget = 1 << 30
 

@@ -1,6 +1,9 @@
 package worker
 
 import (
+	"context"
+	"log/slog"
+	"strings"
 	"sync"
 	"testing"
 )
@@ -35,6 +38,18 @@ func TestPinsTakeTheirMemoryFromMetadata(t *testing.T) {
 		minBlockLimit, metadataLimit := budget.divideCacheable(pinnedBytes)
 		if minBlockLimit < pinnedBytes || minBlockLimit+metadataLimit > budget.cacheable || (pinnedBytes == 0 && metadataLimit != budget.metadata) {
 			t.Errorf("pins of %d bytes leave blocks %d and metadata %d of %d bytes", pinnedBytes, minBlockLimit, metadataLimit, budget.cacheable)
+		}
+	}
+}
+
+func TestWorkerWarnsOfALimitThatAnOverloadCanExceed(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for limit, expectsWarning := range map[int64]bool{128 << 20: true, 256 << 20: false} {
+		var log strings.Builder
+		err := Run(ctx, Config{MemoryLimit: limit, DataDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(&log, nil))})
+		if err != nil || strings.Contains(log.String(), "--memory-limit") != expectsWarning {
+			t.Errorf("with a limit of %d bytes, Run returned %v and logged %q, expected a warning: %t", limit, err, log.String(), expectsWarning)
 		}
 	}
 }

@@ -67,6 +67,9 @@ type worker struct {
 
 // Run runs a worker until ctx ends, and then drains it.
 func Run(ctx context.Context, config Config) error {
+	if config.MemoryLimit < minEnforcedMemoryLimit {
+		config.Logger.Warn("an overload can exceed --memory-limit", "limit_bytes", config.MemoryLimit, "recommended_bytes", minEnforcedMemoryLimit)
+	}
 	for {
 		if err := runOnce(ctx, config); !errors.Is(err, nodehost.ErrSecretChanged) {
 			return err
