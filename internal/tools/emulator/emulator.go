@@ -134,13 +134,17 @@ func (e *Emulator) addDataset(spec dataset.Spec) error {
 	return e.storage.AddDataset(spec)
 }
 
+func isInTrash(path object.Path) bool {
+	return strings.Contains(string(path), "/"+object.TrashDirectory+"/")
+}
+
 // admitRequest counts and throttles a request.
 func (e *Emulator) admitRequest(ctx context.Context, operation s3server.Operation, path object.Path) error {
 	current, isControl := e.limits.Load(), path.HasPrefix(e.config.Control)
 	if !current.acceptConnection(ctx) {
 		return s3server.ErrDropConnection
 	}
-	isTrash := strings.Contains(string(path), "/"+object.TrashDirectory+"/")
+	isTrash := isInTrash(path)
 	switch {
 	case isTrash:
 		e.trashCounts[operation].Add(1)

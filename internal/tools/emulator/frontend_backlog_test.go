@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http/httptest"
 	"testing"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/s3/s3server"
@@ -26,7 +28,7 @@ func TestOnlyALateProbeRefusesCalls(t *testing.T) {
 	expectAdmission(12, [2]bool{true, true})
 	expectAdmission(13, [2]bool{true, false})
 	expectAdmission(14, [2]bool{false, false})
-	probe.endProbe()
+	probe.endProbe(clock.Time(14 * time.Second))
 	expectAdmission(15, [2]bool{true, true})
 }
 
@@ -41,6 +43,41 @@ func TestFrontendAnswersSlowDownForALateShard(t *testing.T) {
 	call.Path = DefaultControl + "ring"
 	if err := f.checkBacklog(0, &call); err != nil {
 		t.Errorf("a HEAD in the control location was refused: %v", err)
+	}
+}
+
+func TestShardCountsTheRefusalsOfAFrontend(t *testing.T) {
+	key := &auth.Key{ID: "id", Secret: "secret", Grants: []auth.Grant{{Access: auth.Write}}}
+	shard, err := New(Config{
+		DataDirectory: t.TempDir(), Storage: storage.Options{Shard: storage.Shard{Count: 1}}, Keys: auth.Keyring{key.ID: key},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer shard.Close()
+	server := httptest.NewUnstartedServer(nil)
+	server.Config = shard.server.(shardServer).Server
+	server.Start()
+	defer server.Close()
+	f, err := NewFrontend(t.Context(), FrontendConfig{
+		ShardAddresses: []string{server.Listener.Addr().String()}, Key: key, MaxShardDelay: DefaultMaxShardDelay, Logger: slog.Default(),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	f.probes[0].probeSentAt = clock.Now().Add(-time.Hour)
+	for _, operation := range []s3server.Operation{s3server.HeadObject, s3server.ListObjectsV2, s3server.ListObjectsV2} {
+		if err := f.checkBacklog(0, &shardCall{Operation: operation, Path: "b/p/key"}); !errors.Is(err, object.ErrThrottled) {
+			t.Fatalf("%v returned %v, expected %v", operation, err, object.ErrThrottled)
+		}
+	}
+	f.sendProbes(0)
+	if stats := shard.GetStats(); stats.Throttled != 3 || stats.SumRequests() != 3 || stats.Requests["ListObjectsV2"] != 2 {
+		t.Errorf("the stats are %+v, expected one HEAD and two LISTs, all throttled", stats)
+	}
+	if err := f.checkBacklog(0, &shardCall{Operation: s3server.HeadObject, Path: "b/p/key"}); err != nil {
+		t.Errorf("a HEAD after the probes was refused: %v", err)
 	}
 }
 

@@ -74,6 +74,10 @@ func (e *Emulator) admitCall(request *http.Request) (call shardCall, err error) 
 	case call.isCounted():
 		return call, e.admitRequest(request.Context(), call.Operation, call.Path)
 	}
+	for operation, count := range call.RefusedCounts {
+		e.requestCounts[operation].Add(count)
+		e.throttledCount.Add(count)
+	}
 	return call, nil
 }
 

@@ -66,7 +66,11 @@ type shardCall struct {
 	Source     object.CopySource  `cbor:"12,keyasint,omitzero"`
 	// SourceInfo is set if another shard holds Source. The body then has its bytes.
 	SourceInfo object.Info `cbor:"13,keyasint,omitzero"`
+	// RefusedCounts is the requests that the frontend has refused for this shard since its previous probe.
+	RefusedCounts operationCounts `cbor:"14,keyasint,omitzero"`
 }
+
+type operationCounts map[s3server.Operation]int64
 
 // isCounted reports whether c is the one call of its S3 request that is counted and throttled.
 func (c *shardCall) isCounted() bool {
