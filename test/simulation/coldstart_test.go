@@ -62,3 +62,26 @@ func TestPeakReplicasAreExtendedOnceATenthHasNotReturned(t *testing.T) {
 		t.Errorf("a request takes %.3f fetch messages, expected at most 0.005", count)
 	}
 }
+
+func TestPeakRefreshesAreEvenAfterTheFirstPeriod(t *testing.T) {
+	const workerCount, pagesPerWorker, window, windowCount = 4, 2000, 3 * time.Second, 17
+	s := startSizedPeakScript(t, workerCount, pagesPerWorker)
+	// The simulated latency varies by as much as its mean. At the default, queues in the workers would move refreshes too.
+	s.config.listLatency = s.config.storeLatency
+	s.wait(36 * time.Second)
+	var listCounts []float64
+	first := s.traffic.storeRequests[storeList]
+	for range windowCount {
+		before := s.traffic.storeRequests[storeList]
+		s.wait(window)
+		listCounts = append(listCounts, float64(s.traffic.storeRequests[storeList]-before))
+	}
+	mean := float64(s.traffic.storeRequests[storeList]-first) / windowCount
+	peakRatio, listsPerPage := slices.Max(listCounts)/mean, mean*windowCount/(workerCount*pagesPerWorker)
+	t.Logf("LISTs per %v: %v; the peak is %.2f times the mean; %.3f LISTs per page", window, listCounts, peakRatio, listsPerPage)
+	// The views that are not prefetched, about 3% of the pages, stay together and add a quarter of the mean to one window.
+	if peakRatio > 1.5 || slices.Min(listCounts) < 0.75*mean || listsPerPage > 2.25 {
+		t.Error("expected 0.75 to 1.5 times the mean in each window, and at most 2.25 LISTs per page in two periods")
+	}
+	s.expectHits("afterwards")
+}

@@ -49,12 +49,17 @@ func startPeakScript(t *testing.T) *peakScript {
 
 func startColdPeakScript(t *testing.T) *peakScript {
 	t.Helper()
+	return startSizedPeakScript(t, *peakWorkerCount, *peakPageCount)
+}
+
+func startSizedPeakScript(t *testing.T, workerCount, pagesPerWorker int) *peakScript {
+	t.Helper()
 	skipIfShort(t)
 	t.Parallel()
-	c := newProductionConfig(*peakWorkerCount)
+	c := newProductionConfig(workerCount)
 	c.node.StorePageSize, c.zoneCount, c.storeLatency = peakPageSize, testZoneCount, 20*time.Millisecond
 	s := &peakScript{script: startScript(t, *loadSeed, c), sentPercent: 100, messageCounts: map[string]int{}}
-	pageCount := *peakWorkerCount * *peakPageCount
+	pageCount := workerCount * pagesPerWorker
 	prefixCount := pageCount/peakPagesPerPrefix + 1
 	addFile := func(key string) {
 		path, stored := object.NewPath(bucket, key), version{Fingerprint: object.Fingerprint{ETag: s.store.newETag()}}

@@ -29,6 +29,7 @@ type viewUsage struct {
 	countedSince clock.Time
 	// refreshAt is when the next refresh is due, and retryAt is the earliest one after a failure.
 	refreshAt, retryAt clock.Time
+	spread             policy.RefreshSpread
 	// takenCount is the entries that other views have taken since the last refresh.
 	takenCount int
 	// markerRequestCount is the requests for unconfirmed markers since the last confirmAhead.
@@ -115,9 +116,9 @@ func (vs *viewServer) scheduleRefresh(v *view) {
 		vs.logRefresh(v)
 	}
 	// A refresh can only move to an earlier time, so spreading the views of a cold start takes most of their first period.
-	isSpread, decisionLead := !v.isRefreshed && v.IsPrefetched && vs.heldPageCount >= policy.MinSpreadPageCount, vs.timing.Staleness/2
-	if isSpread {
-		decisionLead += vs.timing.Staleness / 4
+	decisionLead := vs.timing.Staleness / 2
+	if !v.isRefreshed && v.IsPrefetched && vs.heldPageCount >= policy.MinSpreadPageCount {
+		v.spread, decisionLead = vs.refreshSchedule.NewSpread(), decisionLead+vs.timing.Staleness/4
 	}
 	vs.network.AfterFunc(expiresAt.Sub(vs.network.Now())-decisionLead, func() {
 		if v.expiresAt != expiresAt {
@@ -131,10 +132,11 @@ func (vs *viewServer) scheduleRefresh(v *view) {
 		}
 		v.refreshAt = expiresAt.Add(-lead)
 		if v.missRate.JustifiesList(vs.getRefreshCost(v), vs.timing.Staleness, now) && v.pageCount > 1 {
-			if isSpread {
-				v.refreshAt = vs.refreshSchedule.SpreadFirstRefresh(now.Add(vs.timing.MaxWait), v.refreshAt)
+			earliestAt := now.Add(vs.timing.MaxWait)
+			if spreadAt := v.spread.AdvanceRefresh(earliestAt, v.refreshAt, vs.timing.Staleness-lead); spreadAt < v.refreshAt {
+				earliestAt, v.refreshAt = spreadAt, spreadAt // A further move would make the distribution uneven.
 			}
-			v.refreshAt = vs.refreshSchedule.Reserve(v.pageCount, vs.heldPageCount, now.Add(vs.timing.MaxWait), v.refreshAt)
+			v.refreshAt = vs.refreshSchedule.Reserve(v.pageCount, vs.heldPageCount, earliestAt, v.refreshAt)
 		}
 		if v.getPolicy().IsSpeculative && !v.isRetired && v.missRate.PredictMisses(now) > 0 {
 			vs.reportView(v, &ViewReport{RefreshDelay: max(v.refreshAt.Sub(now), 1)})

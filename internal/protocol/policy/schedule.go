@@ -18,7 +18,7 @@ func (t Timing) GetBusyRefreshLead() time.Duration { return t.Staleness * 3 / 16
 type RefreshSchedule struct {
 	slotLength time.Duration
 	pageCounts map[clock.Time]int // by slot number
-	// phase is the latest of the evenly distributed fractions that SpreadFirstRefresh uses, in units of 2^-16.
+	// phase is the latest of the evenly distributed fractions that NewSpread has given out.
 	phase uint16
 }
 
@@ -30,12 +30,27 @@ func NewRefreshSchedule(timing Timing) RefreshSchedule {
 // MinSpreadPageCount is the pages of a view server from which a burst of first refreshes would delay its other work.
 const MinSpreadPageCount = 8 * MaxViewPages
 
-// SpreadFirstRefresh returns a time from now to dueAt. Any number of consecutive results are evenly distributed. Reserve
-// alone moves a refresh only to the nearest free slot, so the burst of a cold start would last for many periods.
-func (s *RefreshSchedule) SpreadFirstRefresh(now, dueAt clock.Time) clock.Time {
+// RefreshSpread moves the refreshes of one view earlier by a fraction of a period in all. Reserve alone moves a refresh only to
+// the nearest free slot, so the burst of a cold start would last for many periods. The zero value moves nothing.
+type RefreshSpread struct {
+	// phase is that fraction, in units of 2^-16. It has been applied to appliedDuration of the period.
+	phase           uint16
+	appliedDuration time.Duration
+}
+
+// NewSpread returns the spread of a new view. The fractions of any number of consecutive results are evenly distributed.
+func (s *RefreshSchedule) NewSpread() RefreshSpread {
 	const goldenRatio = 40503
 	s.phase += goldenRatio
-	return dueAt - max(dueAt-now, 0)>>16*clock.Time(s.phase)
+	return RefreshSpread{phase: s.phase}
+}
+
+// AdvanceRefresh returns the time of the next refresh, from earliestAt to dueAt. That interval is shorter than period, so
+// it takes two or three refreshes until views that opened together cover all of it. Later ones stay at dueAt.
+func (s *RefreshSpread) AdvanceRefresh(earliestAt, dueAt clock.Time, period time.Duration) clock.Time {
+	step := max(min(dueAt.Sub(earliestAt), period-s.appliedDuration), 0)
+	s.appliedDuration += step
+	return dueAt.Add(-(step >> 16) * time.Duration(s.phase))
 }
 
 // Reserve returns the latest time from now to dueAt at which the view server, which has heldPageCount pages in all, is not

@@ -22,7 +22,7 @@ func TestRefreshesOfLargeViewsSpreadOverThePeriod(t *testing.T) {
 			earliest, dueAt := previous.Add(timing.Staleness/2+timing.MaxWait), previous.Add(period)
 			if number == 0 {
 				earliest = earliest.Add(-timing.Staleness / 4)
-				dueAt = schedule.SpreadFirstRefresh(earliest, dueAt)
+				dueAt = new(schedule.NewSpread()).AdvanceRefresh(earliest, dueAt, period)
 			}
 			listedAt[index] = schedule.Reserve(MaxViewPages, viewCount*MaxViewPages, earliest, dueAt)
 		}
@@ -33,5 +33,29 @@ func TestRefreshesOfLargeViewsSpreadOverThePeriod(t *testing.T) {
 		if elapsed := listedAt[index].Sub(listedAt[index-maxCount]); elapsed < window {
 			t.Fatalf("%d refreshes start within %v, expected at most %d in %v", maxCount+1, elapsed, maxCount, window)
 		}
+	}
+}
+
+func TestViewsThatOpenedTogetherCoverThePeriodEvenly(t *testing.T) {
+	const viewCount, periodCount, binCount = 200, 6, 10
+	timing := NewTiming(30 * time.Second)
+	schedule, period := NewRefreshSchedule(timing), timing.Staleness-timing.MinRefreshLead
+	var refreshCounts [periodCount * binCount]int
+	for range viewCount {
+		spread, listedAt := schedule.NewSpread(), clock.Time(0)
+		for number := range periodCount {
+			earliestAt, dueAt := listedAt.Add(timing.Staleness/2+timing.MaxWait), listedAt.Add(period)
+			if number == 0 {
+				earliestAt = earliestAt.Add(-timing.Staleness / 4)
+			}
+			listedAt = spread.AdvanceRefresh(earliestAt, dueAt, period)
+			if listedAt < earliestAt || listedAt > dueAt || (number > 2 && listedAt != dueAt) {
+				t.Fatalf("refresh %d is at %v, expected %v to %v, and the latter from refresh 3 on", number, listedAt, earliestAt, dueAt)
+			}
+			refreshCounts[(time.Duration(listedAt)-1)*binCount/period]++
+		}
+	}
+	if counts, mean := refreshCounts[binCount:], viewCount/binCount; slices.Max(counts) > mean*12/10 {
+		t.Errorf("the tenths of the periods after the first have %v refreshes, expected at most %d", counts, mean*12/10)
 	}
 }
