@@ -32,6 +32,8 @@ type write struct {
 	// lacksSeedHeader is true for the interfaces that cannot set user metadata.
 	lacksSeedHeader bool
 	isFromPython    bool
+	// isUnfinished is true for an overwrite on a mount, whose close does not prove that the writer has finished.
+	isUnfinished bool
 	// isRefusedAsImmutable needs an immutable rule as its explanation.
 	isRefusedAsImmutable bool
 }

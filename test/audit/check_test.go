@@ -194,3 +194,14 @@ func TestFindDestroyedVersions(t *testing.T) {
 		}
 	}
 }
+
+func TestMountOverwriteNeedsACopyOfAnyVersion(t *testing.T) {
+	for isUnfinished, expected := range map[bool][]int{false: nil, true: {1}} {
+		second := newWrite(10, 20, "b", false, applied)
+		second.isUnfinished = isUnfinished
+		h := history{writes: []write{{outcome: applied}, newWrite(1, 2, "a", false, applied), second}}
+		if indexes := h.findDestroyedVersions(); !slices.Equal(indexes, expected) {
+			t.Errorf("with isUnfinished %v, the destroyed versions are %v, expected %v", isUnfinished, indexes, expected)
+		}
+	}
+}

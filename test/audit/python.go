@@ -41,6 +41,7 @@ type pythonRequest struct {
 	Paths          []client.Path
 	Offset, Length int64
 	Delimiter      string
+	EntryID        string
 	Data           []byte
 	Attributes     map[string]string
 }

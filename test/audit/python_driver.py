@@ -49,6 +49,8 @@ def run_operation(operation, request):
                 file.write(base64.b64decode(request["Data"]))
         case "prefetch":
             client.prefetch(request["Paths"])
+        case "restore":
+            client.restore(path, entry_id=request["EntryID"], destination=request["Paths"][1])
         case "copy":
             client.copy(*request["Paths"])
         case "delete":

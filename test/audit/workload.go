@@ -311,6 +311,7 @@ func (w *workload) writeKey(ctx context.Context, g *group, k *key, endpointName 
 		record.lacksSeedHeader = !isNative && e != w.python
 		operation = strings.Replace(operation, "multipart", "put", 1)
 	}
+	record.isUnfinished = endpointName == "mount" && operation == "put"
 	send, err := prepareWrite(ctx, k.name, e, operation, &record)
 	if err != nil {
 		w.countRequest(getInterfaceName(endpointName)+operation, err)
