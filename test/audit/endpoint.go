@@ -53,8 +53,25 @@ func classifyOutcome(err error) outcome {
 
 type s3Endpoint struct{ *minio.Core }
 
+// splitTransport gives the requests with a short timeout their own connections. If a request's context ends just as its
+// response arrives, net/http can close the connection under the next request, and return that context's error to it.
+type splitTransport struct{ short, long http.RoundTripper }
+
+func (t splitTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if hasShortTimeout(request.Context()) {
+		return t.short.RoundTrip(request)
+	}
+	return t.long.RoundTrip(request)
+}
+
+func hasShortTimeout(ctx context.Context) bool {
+	deadline, ok := ctx.Deadline()
+	return ok && time.Until(deadline) <= shortTimeout
+}
+
 func newTransport() http.RoundTripper {
-	return &http.Transport{MaxIdleConnsPerHost: 128, ResponseHeaderTimeout: requestTimeout}
+	transport := &http.Transport{MaxIdleConnsPerHost: 128, ResponseHeaderTimeout: requestTimeout}
+	return splitTransport{transport.Clone(), transport}
 }
 
 func newS3Endpoint(url, accessKeyID, secret string, transport http.RoundTripper) (s3Endpoint, error) {

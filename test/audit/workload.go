@@ -208,7 +208,9 @@ func (w *workload) readKey(ctx context.Context, g *group, k *key, source *string
 	if o.isPythonRead = e == w.python && operation == "open"; o.isPythonRead && mayHideVersion(err) {
 		recordLostPythonRead(start, k)
 	}
-	if ctx.Err() == nil || o.end-start > requestTimeout/2 { // otherwise shortTimeout has expired
+	_, isS3 := e.(s3Endpoint)
+	hasExpired := ctx.Err() != nil || (isS3 && hasShortTimeout(ctx) && errors.Is(err, context.DeadlineExceeded)) // see splitTransport
+	if !hasExpired || o.end-start > requestTimeout/2 {                                                           // otherwise shortTimeout has expired
 		failure := err
 		if g.isSteady { // otherwise an overwrite can have cut the body short
 			failure = cmp.Or(err, a.readError)
