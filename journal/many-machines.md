@@ -106,3 +106,42 @@ The [circuit breaker](hanging-store.md) had been built for a part that does not 
 5. **The cold directory.** How many LISTs does a page cost when 3,000 clients list 5 million entries on 300 workers, with no other load?
 
 Questions 3 to 5 share one run at full size, for the reason given at the top: neither the recovery nor the round trip of a small ring carried over to 300 workers.
+
+### Bytes from disk
+
+One run of 28dbbd8, which took 12 core-hours with the packet test. The machines and the load were those of [the first run](#bytes), with 6 GiB of files for each worker's 512 MiB of memory.
+Plain TCP ran for 7 s before and after each measurement. "From disk" is the workers' own count, and the kernel's count of the devices' reads agreed within 0.4 points.
+
+| Workers | Plain TCP, GB/s | ringcache | Share | From disk | Between zones | GB per worker CPU-second | Taken by the hosts |
+|---|---|---|---|---|---|---|---|
+| 3 | 1.17 | 0.77 | 66% | 96% | 0 | 0.84 | 14% |
+| 3, on other machines | 1.19 | 1.12 | 94% | 95% | 0 | 0.84 | 9% |
+| 6, on the rest | 2.73 | 2.29 | 84% | 97% | 0.5% | 0.97 | 15% |
+| All 12 | 5.49 | 3.97 | 72% | 92% | 0.1% | 0.80 | 20% |
+
+- Twelve workers served 4.2 times the mean of the two rings of three, and 95% of what the same machines had served as three rings. No read failed or was wrong.
+- **The 85% of plain TCP is missed.** The workers' machines were 40 to 55% idle, and waited for their disks 3 to 5% of the time. A probable cause is the hosts, which took 3 to 35% of a machine's CPU time:
+  hashing gives each worker of a zone equal bytes, so the slowest sets the rate, whereas plain TCP takes more from the faster ones. That cannot explain the first row, which has one worker a zone.
+- The ring of twelve read 6% of its bytes from the store, although every file had been read once. The small rings read none. That was not traced.
+- **A model:** 24 clients read one cold file of 2 GiB. Two zones took 11.5 to 15.1 s, and the zone with the slowest hosts 23 to 32 s. The store sent it 1.04 times. Each worker sent 3.2 to 6.4 GB, and 8% of all bytes crossed zones.
+- **A zone's workers were stopped with SIGSTOP.** The slowest read took 1.8 s in one other zone, 3.2 s in the slow one, and 2.2 s in the stopped one. None failed.
+
+### The packet budget
+
+Five machines each sent a Poisson stream of 96-byte requests over 300 connections to twelve echo servers, for 6 s at each rate.
+
+| Requests/s | Packets a request | Median round trip, ms: 2 cores | 3 | 4 (two machines) | 6 |
+|---|---|---|---|---|---|
+| 8,000 | 2.5 | 5.1 | 5.4 | 3.9, 2.9 | 3.7 |
+| 15,000 | 2.3 | 5.4 | 3.3 | 4.7, 2.0 | 4.9 |
+| 25,000 | 2.2 | 8.2 | 9.4 | 4.7, 2.3 | 7.3 |
+| 35,000 | 2.2 | 18.4 | 8.0 | 6.3, 3.3 | 6.6 |
+
+So 40,000 packets a second is no fixed limit: every machine carried 77,000. But the tunnel combined two or three packets for one of twelve peers, which it can seldom do with 150, and two cores were nearly full.
+The budget for the full size therefore stayed under 40,000:
+
+| Machine | Packets/s, calculated |
+|---|---|
+| 85 generators of four cores, with one client each | 14,100 operations at 2.3: 32,000 |
+| 150 with two workers, of six cores | 8,000 operations at 2.3, and 14,000 for peers and the store: 32,000 |
+| 20 shards of five cores | 4,000 LISTs at about 5: 20,000 |
