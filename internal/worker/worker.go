@@ -192,7 +192,9 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 		HoldsLeases: func() bool { return w.runtime.HoldsLeases() },
 	})
 	w.document.Dial = dial
-	w.mover = rebalance.Start(rebalance.Config{Self: w.self, Cache: w.cache, Workers: w.router, Logger: config.Logger})
+	w.mover = rebalance.Start(rebalance.Config{
+		Self: w.self, Cache: w.cache, Workers: w.router, Logger: config.Logger, FillsZoneFromStore: config.FillsZoneFromStore,
+	})
 	messenger := rpc.NewMessenger(dial, func(address string) { w.runtime.HandleRefused(address) })
 	overloadController := overload.NewController(overload.DefaultMaxDelay)
 	w.router.SetRingListener(overloadController.HandleRingChange)

@@ -351,3 +351,4 @@ Each was made by a model that had not written the change, and has the bugs that 
 - [Check of the poller, compared listings and withheld pages](check-of-the-poller-and-compared-listings.md)
 - [A quota evicted pins at a join](quota-evicted-pins-at-a-join.md)
 - [Check of the cold start's changes](check-of-the-cold-start.md)
+- [Review of six changed tests](review-of-replaced-tests.md)

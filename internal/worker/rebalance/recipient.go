@@ -67,6 +67,18 @@ func (d *transferSourceSet) find(zoneName string, hash uint64) (members []*ring.
 	return members
 }
 
+// findTransferSources omits other zones under FillsZoneFromStore, unless the run itself moves to this worker and is no zone's copy.
+func (s *Service) findTransferSources(hash uint64) []*ring.Member {
+	members := s.transferSources.Load().find(s.Self.Zone, hash)
+	if len(members) == 0 || !s.FillsZoneFromStore {
+		return members
+	}
+	if current := s.Workers.Ring(); len(current.Members) == 0 || s.isBlockOwnerIn(current, hash) {
+		return members
+	}
+	return slices.DeleteFunc(members, func(member *ring.Member) bool { return member.Zone != s.Self.Zone })
+}
+
 func (s *Service) setTransferSourceLease(member *ring.Member, duration time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -151,7 +163,7 @@ func (s *Service) pullBatch(ctx context.Context, batch *offer, timeout time.Dura
 
 // HasTransferSource implements datapath.TransferSources.
 func (s *Service) HasTransferSource(key blockcache.Key) bool {
-	return s.transferSources.Load().find(s.Self.Zone, native.HashBlock(key.Path, key.Index)) != nil
+	return len(s.findTransferSources(native.HashBlock(key.Path, key.Index))) > 0
 }
 
 // PullBlocks implements datapath.TransferSources.
@@ -172,7 +184,7 @@ func (s *Service) pullForMiss(ctx context.Context, path object.Path, indexes []i
 	}
 	defer s.missSlots.Release(1)
 	var failures []error
-	for _, member := range s.transferSources.Load().find(s.Self.Zone, native.HashBlock(path, indexes[0])) {
+	for _, member := range s.findTransferSources(native.HashBlock(path, indexes[0])) {
 		failures = append(failures, s.pullFromSource(ctx, member, path, indexes))
 	}
 	return errors.Join(failures...)

@@ -44,6 +44,8 @@ type Config struct {
 	Cache   *blockcache.Cache
 	Workers *router.Router
 	Logger  *slog.Logger
+	// FillsZoneFromStore is that of datapath.Config.
+	FillsZoneFromStore bool
 }
 
 // Service is a worker's part in moving blocks.

@@ -86,3 +86,24 @@ func TestFailedJoinerLowersNoShareBeforeItsRemoval(t *testing.T) {
 		t.Errorf("the share is %g, expected a third, with the joiner that has stayed in the ring", share)
 	}
 }
+
+func TestZoneThatFillsFromTheStorePullsNoCopyFromAnotherZone(t *testing.T) {
+	cluster := nativetest.Start(t, 2)
+	joiner := startServices(t, cluster)[0]
+	source := &excludeMembers(cluster.Ring().Members, joiner.Self.ID)[0]
+	for _, test := range []struct {
+		sourceZone                      string
+		fillsZoneFromStore, pullsCopies bool
+	}{{"other", false, true}, {joiner.Self.Zone, true, true}, {"other", true, false}} {
+		source.Zone, joiner.FillsZoneFromStore = test.sourceZone, test.fillsZoneFromStore
+		joiner.transferSources.Store(new(transferSourceSet))
+		joiner.setTransferSourceLease(source, time.Hour)
+		for number := range 100 {
+			key := blockcache.Key{Path: object.Path(fmt.Sprint("test/", number))}
+			isOwned := joiner.isBlockOwnerIn(cluster.Ring(), native.HashBlock(key.Path, 0))
+			if actual := joiner.HasTransferSource(key); actual != (isOwned || test.pullsCopies) {
+				t.Fatalf("%+v: HasTransferSource is %t for a block whose ownership is %t", test, actual, isOwned)
+			}
+		}
+	}
+}
