@@ -20,3 +20,8 @@ and suspended discovery for the whole mount. The worker now applies the 1 s itse
 had no `ENOENT` in 875 lookups. The cost is that a miss whose probe goes to a silent worker waits for the takeover instead of 1 s.
 
 **Later.** [mount-lookups.md](../mount-lookups.md) has what replaced this state.
+
+**It returned with that change,** for an outage: the probe waited for `--timeout`, and its error then counted as an unanswered lookup of a known directory, so `mkdir` gave `EEXIST`.
+The test had been changed from held listings to delayed ones, which hid that. The earlier release's tests, run against the new binary, found it.
+A directory that the cache lacks now gives `EIO` instead (`errUnconfirmedAbsence`), and `TestNamespace/mkdir-during-outage` fails without that.
+The case in which the cache itself takes over 500 ms stays open, because a LOOKUP does not say whether `mkdir` has sent it: `TestKnownIssuesOfMount/mkdir-after-unanswered-lookup`.

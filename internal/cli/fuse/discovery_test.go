@@ -3,11 +3,13 @@
 package fuse_test
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"syscall"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
@@ -46,6 +48,30 @@ func testMkdirOfRemovedDirectoryWithSlowStore(f fixture) {
 	first.checkAbsent("lock")
 	f.delayListings("lock/")
 	f.check(os.Mkdir(second.getPath("lock"), 0o755))
+}
+
+// The second mount knows the directory, and the cache has seen its removal. EEXIST would be a guess.
+func testMkdirOfRemovedDirectoryDuringOutage(f fixture) {
+	first, second := f.startOwnMount(), f.startOwnMount("--timeout=1s")
+	f.check(os.Mkdir(first.getPath("lock"), 0o755))
+	f.checkError(os.Mkdir(second.getPath("lock"), 0o755), fs.ErrExist)
+	f.check(os.Remove(first.getPath("lock")))
+	first.checkAbsent("lock")
+	f.addFault(emulator.FaultHoldRequest, 0, "ListObjectsV2")
+	f.checkError(os.Mkdir(second.getPath("lock"), 0o755), syscall.EIO)
+	f.clearFaults()
+	f.check(os.Mkdir(second.getPath("lock"), 0o755))
+}
+
+// The lookup of a directory that the kernel knows has revalidationTimeout, so that the cached files under it stay readable.
+func testMkdirAfterUnansweredLookup(f fixture) {
+	f.check(os.Mkdir(f.getPath("lock"), 0o755))
+	f.check(f.client.Delete(f.Context(), f.getObjectPath("lock/")))
+	f.check(f.client.SyncPrefix(f.Context(), f.prefix))
+	f.addFault(emulator.FaultHoldRequest, 0, "HeadObject", "ListObjectsV2")
+	err := os.Mkdir(f.getPath("lock"), 0o755)
+	f.clearFaults()
+	knownissue.Check(f.T, !errors.Is(err, fs.ErrExist), "the mkdir of a directory that another client has removed does not give EEXIST")
 }
 
 func testFirstLookupWithSlowStore(f fixture) {

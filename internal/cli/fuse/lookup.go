@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"syscall"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	// revalidationTimeout bounds the lookup of a directory that the kernel knows. Every path under it waits meanwhile.
 	revalidationTimeout = 500 * time.Millisecond
 )
+
+var errUnconfirmedAbsence = errors.New("the cache lacks the name, and the store has not confirmed that")
 
 // statFile returns the zero fingerprint if path is absent.
 func (f *fileSystem) statFile(path object.Path) (object.Fingerprint, error) {
@@ -126,8 +129,10 @@ func (f *fileSystem) resolve(
 				return directory, err
 			}
 		}
-		if exists, err := f.discoverDirectory(directory.path); exists || err != nil {
+		if exists, err := f.discoverDirectory(directory.path); exists {
 			return directory, err
+		} else if err != nil {
+			return nodeKey{}, fmt.Errorf("%w: %w", errUnconfirmedAbsence, err)
 		}
 	}
 	f.missCredits.recordMiss(parent)
@@ -211,7 +216,8 @@ func (f *fileSystem) lookUpStored(path object.Path, callerID uint32, out *gofuse
 		key, err = f.resolveProbablyNew(path, resolve)
 	}
 	// A directory is only a step towards a key, whose own lookup decides. A cached one is checked by stat and opendir.
-	isUnchecked := isKnownDirectory && !isStrict && err != nil && isTransient(object.ToError(err))
+	// One that the cache lacks is not reported, because the kernel would fail its mkdir with EEXIST.
+	isUnchecked := isKnownDirectory && !isStrict && err != nil && isTransient(object.ToError(err)) && !errors.Is(err, errUnconfirmedAbsence)
 	if isUnchecked {
 		key, err = nodeKey{path: path + "/"}, nil
 	}

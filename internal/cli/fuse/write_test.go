@@ -114,6 +114,7 @@ func TestKnownIssuesOfMount(t *testing.T) {
 	f.runInDirectory("refused-mapping-after-close", testRefusedMappingAfterClose)
 	f.runInDirectory("rotation-across-sampling-limit", testRotationAcrossSamplingLimit)
 	f.runInDirectory("deletion-before-first-stat", testDeletionBeforeFirstStat)
+	f.runInDirectory("mkdir-after-unanswered-lookup", testMkdirAfterUnansweredLookup)
 }
 
 func TestNamespace(t *testing.T) {
@@ -170,6 +171,7 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("rename-without-write-back", testRenameWithoutWriteBack)
 	f.runInDirectory("kill-during-write-back", testKillDuringWriteBack)
 	f.runInDirectory("mkdir-with-slow-store", testMkdirOfRemovedDirectoryWithSlowStore)
+	f.runInDirectory("mkdir-during-outage", testMkdirOfRemovedDirectoryDuringOutage)
 	f.runInDirectory("writing-orphan", testAppendBesideWritingOrphan)
 	f.runInDirectory("write-before-orphan", testWriteBeforeOrphanWrites)
 	f.runInDirectory("killed-orphan", testKilledWritingOrphan)
