@@ -47,3 +47,19 @@ Workers:
   confirms its markers together, and is then listed once more.
 - A view's successors keep its split keys. A sharer that watches few view servers polls them itself. A server spreads its refreshes over the period.
 - Unless there is a backlog, a protocol event runs on the goroutine that causes it, because waking a thread costs more.
+
+## The second review, with an upgrade from e32fee3
+
+A model that was new to the project followed the manual on three cores, once. The manual used *view*, *fingerprint*, *takeover* and *long rule* without defining them, so it now has a page of concepts.
+
+| Check | Result |
+|---|---|
+| Upgrade of three workers with 306 objects (106 MiB), two pins, two keys and an unfinished multipart upload | All bytes came from the old disk tier and were equal. The pins stayed, and the upload completed. `TestUpgrade` passed. |
+| The documented rollback | **0.1.0 refused the keys file,** because of the `pin` field that the upgrade adds. The steps now remove it. |
+| Flags and defaults of all commands; the Go client's exported names | Only `bench worker-death`, `--direct-read-size` and the phases of `bench overload` differ |
+| e32fee3's scripts for six S3 clients and moves, with and without TLS | All passed |
+| Its Python tests | 458 passed and 327 failed. Over 300 of those write through a local cache or break a new rule for transactions, as the changelog says. The others patch private names, count probes, or assume a smaller read-ahead. |
+| Its mount tests, until a timeout of 450 s | Three changes were missing from the changelog, and [one was a bug](bugs/mount-probe-fails-cached-lookup.md). `equal-append-before-lost-reply` waits for an upload that never came, which was not traced. |
+| The keys file, a configuration file, `policy.json` and a list of paths, in 89 variants of encoding and spelling | None was misread. Secrets and IDs are compared exactly. |
+
+The changelog had claimed faster checkpoint saves, which [the runs](training-benchmark.md) do not show, and a factor of two for a large ring's load, which rested on single runs under unequal load.
