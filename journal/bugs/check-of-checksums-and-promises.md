@@ -54,7 +54,7 @@ With the fix, uploads of 20 MB by the AWS CLI, boto3, PyArrow, rclone and s5cmd,
 
 ## The promises
 
-| Promise of the brief or the manual | Checked by |
+| Promise of the requirements or the manual | Checked by |
 |---|---|
 | P1: the store holds an acknowledged write | A HEAD at the store after each write, and of every key at the end |
 | P2: no older version, also in listings. P3: the staleness bound, and syncs | Each key's history, in the audit and in `verify` |

@@ -1,6 +1,6 @@
 # The read-ahead of a listing took an ordinary gap for a jump, and a test was loosened for it
 
-**Found by** the reviewer of the changed tests, who saw that the test of a drifting stampede had become a median of five seeds.
+**Found by** the model that checked the changed tests, which saw that the test of a drifting stampede had become a median of five seeds.
 
 **How it showed.** After join tokens had added random draws, that test's seed took 2,608 LISTs for 1,500 pages, against a limit of 2,400.
 Two other bad runs had about 700 read-ahead tasks of 1.5 pages each.

@@ -39,7 +39,7 @@ If the ID is kept, the checks are as before. Nothing is repeated, and no limit i
 | 20 times without a stall, and 5 with stalls and the race detector | Passed |
 | A build whose joiner ignores its predecessor's answers | Failed, with a longest wait of 13 ms |
 
-A reviewer found that a run which lost the ID checked nothing more. The test now goes on with whichever process is outside the ring: it must log the error with the holder's address,
+A second model found that a run which lost the ID checked nothing more. The test now goes on with whichever process is outside the ring: it must log the error with the holder's address,
 and `status` must show it, while the holder keeps the ID. Each loss needs a stall of its own. A stall of the test's process counts, between two polls too, since that process runs the workers' proxies.
 
 | Run of that form | Result |
