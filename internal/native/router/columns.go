@@ -126,7 +126,8 @@ func (r *Router) readLayout(file span) parquet.Layout {
 	return layout
 }
 
-// recordReadLocked returns the chunks to prefetch. A chunk counts as read once half of it has been.
+// recordReadLocked returns the chunks to prefetch. A chunk counts as read once half of it has been. If its column is selected
+// already, its first read starts the prefetch, since some readers request one data page after another.
 func (p *columnPredictor) recordReadLocked(file *tableFile, read parquet.Chunk, now time.Time) []parquet.Chunk {
 	layout := &file.layout
 	selection := p.projections.Get(layout.SchemaHash)
@@ -139,6 +140,9 @@ func (p *columnPredictor) recordReadLocked(file *tableFile, read parquet.Chunk, 
 	index, _ := slices.BinarySearchFunc(layout.Chunks, read.Start+1, func(c parquet.Chunk, end int64) int { return cmp.Compare(c.End, end) })
 	for ; index < len(layout.Chunks) && layout.Chunks[index].Start < read.End; index++ {
 		chunk, state := layout.Chunks[index], &file.chunks[index]
+		if _, isSelected := selection.credits[index%layout.ColumnCount]; isSelected && state.readCount == 0 {
+			lastGroup = index / layout.ColumnCount
+		}
 		state.readCount += min(chunk.End, read.End) - max(chunk.Start, read.Start)
 		if state.isRead || 2*state.readCount < chunk.End-chunk.Start {
 			continue

@@ -56,3 +56,32 @@ func TestSelectedColumnsArePrefetched(t *testing.T) {
 		})
 	}
 }
+
+// DuckDB reads the header of a data page, and then that page.
+func TestFirstReadOfSelectedColumnPrefetchesItsRowGroup(t *testing.T) {
+	const size, headerSize = 3421101, 256
+	tail, err := os.ReadFile("../parquet/testdata/tail.bin")
+	check(t, err)
+	layout, err := parquet.ParseFooter(tail[:len(tail)-parquet.TrailerSize], size, 100)
+	check(t, err)
+	selected, unselected := []parquet.Chunk{layout.Chunks[0], layout.Chunks[4]}, layout.Chunks[2]
+	runWithColdWorker(t, size, func(w *coldWorker) {
+		w.tail = tail
+		readChunks := func(key string, chunks ...parquet.Chunk) (prefetched []parquet.Chunk) {
+			path := object.NewPath("data", key)
+			w.readAt(path, size-int64(len(tail)), int64(len(tail)))
+			for _, chunk := range chunks {
+				w.readAt(path, chunk.Start, chunk.End-chunk.Start)
+			}
+			return w.prefetchedSpans[path]
+		}
+		readChunks("first.parquet", selected...)
+		if prefetched := readChunks("second.parquet", parquet.Chunk{Start: unselected.Start, End: unselected.Start + headerSize}); len(prefetched) > 0 {
+			t.Errorf("a header of an unselected column prefetched %v, expected nothing", prefetched)
+		}
+		prefetched := readChunks("third.parquet", parquet.Chunk{Start: selected[0].Start, End: selected[0].Start + headerSize})
+		if len(prefetched) != len(selected) || !slices.Contains(prefetched, selected[0]) || !slices.Contains(prefetched, selected[1]) {
+			t.Errorf("a header of a selected column prefetched %v, expected %v", prefetched, selected)
+		}
+	})
+}
