@@ -62,8 +62,37 @@ The tables have half the files of those above. The three columns are 37 and 48 M
 | Cold, seconds: small; large | 1.04 to 1.21; 0.67 to 0.89 | 0.71 to 0.83; 0.68 to 0.75 |
 | **Repeated, seconds** | 0.09 to 0.16; 0.07 to 0.09 | **0.14 to 0.21; 0.11 to 0.14** |
 
-A repeated query reads from the workers instead of the page cache, as it does over S3. Switching a file to the page cache after several queries would make that one query cold again, so it is not done.
+A repeated query read from the workers instead of the page cache, as it does over S3, until the mount [kept its ranges](#repeated-and-cold-duckdb-queries). Switching a file to the page cache after several queries would make that one query cold again, so it is not done.
 
 **A wrong guess.** I expected direct reads not to matter to a mapping. The kernel drops a file's pages at each `mmap` of a direct open, and a repeated polars query took 0.55 s instead of 0.13. That is why a page fault counts.
 
 **Not solved: polars** still fetches 5 times the bytes, since the kernel reads around each fault by the mount's one setting.
+
+## Repeated and cold DuckDB queries
+
+The same tables, through three workers. They, the emulator, the mount and DuckDB 1.5 with four threads shared four cores of a busy machine. The builds alternated, each
+query's sums equalled those of the local files, and a repeated figure is the median of 20 queries. "Page cache" is 28dbbd8 without direct column reads.
+
+| Small table; large table | Page cache | 28dbbd8 | With the range cache (two runs) | And the earlier prefetch |
+|---|---|---|---|---|
+| Repeated, ms | 40, 38, 43; 33, 31, 31 | 90, 85, 93; 75, 72, 74 | 53, 52; 42, 41 | 51, 50, 51; 43, 40, 42 |
+| Its CPU time in the mount and the workers, ms | 29; 8 | 171; 131 | 56; 35 | 55; 35 |
+| Cold, seconds | 1.55, 1.63, 1.57; 0.58, 0.55, 0.70 | 1.67, 1.65, 1.66; **1.35, 1.41, 1.24** | 1.66, 1.80; 1.23, 1.27 | 1.20, 1.04, 1.18; 0.60, 0.41, 0.42 |
+| MB from the store | 191; 251 | 48; 52 | 48; 52 | 47; 51 |
+| The mount's resident memory after both, MiB | 64 to 67 | 50 to 54 | 131 to 133 | 130 to 132 |
+
+DuckDB reads each data page in two calls: 256 bytes for its header, and then the page. Both regressions come from that.
+
+**Repeated.** Each call was a FUSE request and a call to a worker. The mount now keeps the exact ranges of direct column reads, by version (`rangecache.go`).
+The FUSE requests remain, so a repeated query still takes 1.2 to 1.4 times as long as from the page cache. The bytes beyond 128 MiB come from the workers as before.
+
+| Option | Verdict |
+|---|---|
+| The page cache once a version has been reread | Rejected on paper: the kernel's read-ahead then brings five times the bytes into the workers. |
+| The page cache, with an error for each READ outside the known ranges | Rejected on paper: a READ cannot succeed in part, so the kernel would ask again for each 4 KiB. |
+| Evict the least recently used range | Rejected on paper: a query of over 128 MiB would copy everything and never hit. |
+| **Refuse ranges while full, and remove those that are unused for one to two minutes** | Chosen |
+
+**Cold.** The prefetch started once half of a chunk had been read. A reader of whole chunks gets there with one request, but DuckDB took up to 15 in turn for each row group.
+Now the first read in a chunk of a selected column starts it. On two large files, three runs each, pyarrow fetched 25 MB with either build, on the mount and through a gateway.
+A DuckDB query with `LIMIT` fetched 13 MB with either, in 0.17 to 0.22 s instead of 0.34 to 0.37.

@@ -62,6 +62,7 @@ type fileSystem struct {
 	missCredits   missCredits
 	createStreaks createStreaks
 	columnPolicy  columnPolicy
+	ranges        rangeCache
 	streams       streamGroup
 	// releases is locked for reading during each RELEASE of a shared file.
 	releases sync.RWMutex

@@ -111,12 +111,37 @@ func (f *fileSystem) readVersion(r *reader, in *gofuse.ReadIn, buffer []byte) (g
 		}
 		return f.fillPages(r, in.Pid, buffer, offset)
 	}
+	if r.isColumnRead {
+		return f.readColumn(r, buffer, offset)
+	}
+	return f.readDirectly(r, buffer, offset)
+}
+
+// readColumn is readDirectly through the rangeCache.
+func (f *fileSystem) readColumn(r *reader, buffer []byte, offset int64) (gofuse.ReadResult, error) {
+	r.mu.Lock()
+	suitsPageCache := r.totals.add(int64(len(buffer)), r.version.Size)
+	r.mu.Unlock()
+	if suitsPageCache {
+		f.columnPolicy.preferPageCache(r.openedPath)
+	}
+	key := rangeKey{r.openedPath, r.version, offset, len(buffer)}
+	if data := f.ranges.find(key); data != nil {
+		return gofuse.ReadResultData(data), nil
+	}
+	result, err := f.readDirectly(r, buffer, offset)
+	if err == nil {
+		data, _ := result.Bytes(nil)
+		f.ranges.add(key, data)
+	}
+	return result, err
+}
+
+// readDirectly serves a READ that bypasses the page cache. buffer ends within the version.
+func (f *fileSystem) readDirectly(r *reader, buffer []byte, offset int64) (gofuse.ReadResult, error) {
 	r.mu.Lock()
 	isContiguous := offset == r.nextOffset
 	r.nextOffset = offset + int64(len(buffer))
-	if r.isColumnRead && r.totals.add(int64(len(buffer)), r.version.Size) {
-		f.columnPolicy.preferPageCache(r.openedPath)
-	}
 	if isContiguous {
 		data, err := f.readStreamLocked(r, buffer, offset)
 		if err == nil {

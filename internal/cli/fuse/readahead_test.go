@@ -34,6 +34,7 @@ func TestReadAhead(t *testing.T) {
 	f.runInDirectory("concurrent-search", testConcurrentSearch)
 	f.runInDirectory("cold-files-of-several-blocks", testColdFilesOfSeveralBlocks)
 	f.runInDirectory("column-reads", testColumnReadsBypassThePageCache)
+	f.runInDirectory("repeated-column-reads", testRepeatedColumnReads)
 	f.runInDirectory("create-streak", testCreateStreak)
 }
 

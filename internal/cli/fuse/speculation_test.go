@@ -4,6 +4,7 @@ package fuse_test
 
 import (
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"runtime"
@@ -49,13 +50,13 @@ func testColdFilesOfSeveralBlocks(f fixture) {
 	})
 }
 
-// usesPageCache reads the first page of key twice, and has the version removed in between.
+// usesPageCache reads the first page of key, has the version removed, and reads half of that page, which is another range.
 func (f fixture) usesPageCache(key string, content []byte) bool {
 	f.put(key, content)
 	file, page := f.open(key, os.O_RDONLY), make([]byte, 4096)
 	f.checkBytes(file, content[:len(page)])
 	f.removeVersion(key)
-	_, err := file.ReadAt(page, 0)
+	_, err := file.ReadAt(page[:len(page)/2], 0)
 	if err != nil {
 		f.checkError(err, syscall.ESTALE)
 	}
@@ -87,6 +88,28 @@ func testColumnReadsBypassThePageCache(f fixture) {
 		if actual := f.usesPageCache(name+"/second.parquet", content); actual != test.usesPageCache {
 			f.Errorf("after a reader of %s, the next open uses the page cache: %t, expected %t", name, actual, test.usesPageCache)
 		}
+	}
+}
+
+func testRepeatedColumnReads(f fixture) {
+	const key, length = "table.parquet", 100_000
+	checkRanges := func(file *os.File, content []byte, indexes ...int64) {
+		for _, index := range indexes {
+			f.checkBytes(io.NewSectionReader(file, index*length, length), content[index*length:][:length])
+		}
+	}
+	// Two versions of one size have the same ranges.
+	for seed := range 2 {
+		content := dataset.Generate(uint64(seed), 4<<20)
+		f.put(key, content)
+		checkRanges(f.open(key, os.O_RDONLY), content, 3, 9)
+		// The stream of consecutive reads must not continue at a range that was cached.
+		checkRanges(f.open(key, os.O_RDONLY), content, 1, 2, 3, 4, 5)
+		file := f.open(key, os.O_RDONLY)
+		f.removeVersion(key)
+		checkRanges(file, content, 9, 1, 2, 3, 4, 5)
+		_, err := file.ReadAt(make([]byte, length), 20*length)
+		f.checkError(err, syscall.ESTALE)
 	}
 }
 
