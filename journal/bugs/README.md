@@ -234,6 +234,7 @@ Each was made by a model that had not written the change, and has the bugs that 
 - [A killed job's partial file still replaced a good one on the mount](mount-killed-job-stores-partial-file.md)
 - [A rename or an append stored the partial file of a killed job that a launcher had started](mount-killed-job-of-launcher.md)
 - [A killed job's partial file replaced a rerun's equal output on the mount](mount-killed-job-replaces-equal-rerun.md)
+- [A write on the mount took 143 s, in the queue of its directory's lock](mount-writes-queue-on-directory-lock.md)
 - [A listing beside an open new file made old files undeletable on the mount](mount-listing-beside-new-file.md)
 - [One lost reply stopped an appender on the mount for good](mount-lost-reply-blocks-appender.md)
 - [The mount misjudged uploads with an unknown outcome](mount-misjudges-unknown-upload.md)

@@ -41,7 +41,7 @@ All were on a machine with a load average of 60 to 600.
 | The same with lowered thresholds: 15 faults, and 5 under the race detector | No violation and no race, and no healthy worker was removed. Both levels of relays were in use, except the second for listings under the race detector. With a combiner that shares the request in flight, it fails in its first fault. |
 | `verify` on MinIO and on versitygw, over TLS, with the race detector and a restart of the store | No violation in 21,000 and 25,000 requests, no failed listing and no race |
 | The audit: `-scenario overlap -rules -partitions`, 6 workers | No violation in 3.6 million observations |
-| The audit after the fixes: `-scenario rolling -strict -all-interfaces`, 5 workers on 4 cores | No violation in 1.2 million observations. At a load average of up to 600, a read on the mount took up to 80 s and a write 143 s, against 12 s and 11 s through the other interfaces. The cause was not traced. |
+| The audit after the fixes: `-scenario rolling -strict -all-interfaces`, 5 workers on 4 cores | No violation in 1.2 million observations. At a load average of up to 600, a read on the mount took up to 80 s and a write 143 s, against 12 s and 11 s through the other interfaces. The cause is [the directory's lock](mount-writes-queue-on-directory-lock.md). |
 
 ## Verdicts
 

@@ -64,7 +64,7 @@ By these figures a run takes about 16 minutes. That is an estimate: the new orde
 - `TestZoneStaysWarmThroughRingChanges` sleeps for 200 ms so that a joiner learns its transfer sources, and then allows no store read. It passed every run, but no event tells it that they have arrived.
 - `test_installs_outside_the_checkout` commits every file that git does not ignore, so it times out in a checkout with gigabytes of other files.
 - `audit -rules -scenario takeover`, which had failed its check of availability beside another cluster, passed once on three cores without that neighbor, with 2.7 million observations.
-  The ten failed S3 reads of the handover's fault runs and the mount's write of 143 s were not examined.
+  The ten failed S3 reads of the handover's fault runs were not examined. The mount's write of 143 s has [a cause](mount-writes-queue-on-directory-lock.md).
 
 ## A store's clock that ran behind its own writes
 
