@@ -113,7 +113,7 @@ The earlier runs ended after 16 s. Longer ones show a collapse: a worker is remo
 | Early refusals | 63, 74% | 22%* | 49% | | |
 | Both | | 62, 44%*, 51% | | 6,118; 5,975 | 1,000 to 4,600 |
 
-**So 90% is not reached, the shares differ by less than their noise, and a removal still happens.** Its first cause was not traced. One collapse began with a garbage collection among 4,600 goroutines.
+**So 90% is not reached, the shares differ by less than their noise, and a removal still happens.** Its causes were [found later](bugs/takeover-started-every-backlog.md). One collapse began with a garbage collection among 4,600 goroutines.
 The benchmark also overstates the capacity: it measures it before the watermarks and registrations of the misses begin to expire, which takes 10 to 17% of the CPU time in the excess.
 
 Hits were measured again, twice on that machine. A closed loop of 150 callers got 66,000 and 68,000 operations/s. Offered twice that by 1,500 callers, the ring served 88% and 79% of it, without an error.

@@ -66,6 +66,7 @@ Each was made by a model that had not written the change, and has the bugs that 
 - [`status`, `evict`, `pin` and `preload` waited for a hung disk without a limit](hung-disk-blocks-commands.md)
 - [A hung disk tier made writes hang](hung-disk-blocks-writes.md)
 - [A worker with a hung disk stayed in the ring, and its cold reads hung](hung-disk-stays-in-ring.md)
+- [A worker on a frozen disk does not exit (a limit of the kernel)](frozen-disk-delays-exit.md)
 - [A join during a drain stranded blocks](join-during-drain-strands-blocks.md)
 - [A large listing evicted pinned blocks](listing-evicts-pinned-blocks.md)
 - [Every new view of a file ended its cached attributes](new-views-end-attributes.md)
@@ -153,6 +154,7 @@ Each was made by a model that had not written the change, and has the bugs that 
 - [One access key takes all requests or connections of an endpoint](one-access-key-takes-an-endpoint.md)
 - [One access key's excess makes admission refuse other keys' calls](one-keys-excess-refuses-others.md)
 - [The end of one overload starts the next](release-starts-the-next-overload.md)
+- [A takeover started every overloaded worker's backlog at once](takeover-started-every-backlog.md)
 - [Slow readers took five times the memory limit](slow-readers-memory.md)
 - [A store with 25 connections stalled all reads for 15 s](few-store-connections-stalled-reads.md)
 - [Slow uploads held admission and store connections (partly open)](slow-uploads-blocked-other-writes.md)

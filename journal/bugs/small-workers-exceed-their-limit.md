@@ -18,5 +18,6 @@ The second attempt still misses the manual's 10%. It would refuse bursts that su
 Less room for garbage [had cost most of the throughput](../admission.md#small-workers).
 
 **Rejected.** A refusal of such limits at start. The default is half of the machine, so a container of 256 MiB, which holds these peaks, would no longer start.
+A worker with a limit under 256 MiB logs a warning at start instead.
 
 **Test.** `TestKnownIssueOverloadedSmallWorkerExceedsMemoryLimit`, with `-cluster-cores`.
