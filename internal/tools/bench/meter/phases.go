@@ -51,20 +51,43 @@ type PhaseFigures struct {
 func SummarizePhases(reports []*Report, start time.Time, phases []Phase) (figures []PhaseFigures) {
 	seconds, percentages := make([][]Second, len(phases)), make([][]float64, len(phases))
 	phaseIndex := 0
-	for _, report := range reports {
-		for index, second := range report.Series {
-			middle := report.StartedAt.Add(time.Duration(index)*time.Second + time.Second/2)
-			for phaseIndex < len(phases)-1 && middle.Sub(start) >= phases[phaseIndex].Duration {
-				start, phaseIndex = start.Add(phases[phaseIndex].Duration), phaseIndex+1
-			}
-			seconds[phaseIndex] = append(seconds[phaseIndex], second)
-			percentages[phaseIndex] = append(percentages[phaseIndex], Divide(100*second.Operations, report.OfferedRate))
+	for _, second := range joinSeconds(reports) {
+		for phaseIndex < len(phases)-1 && second.middle.Sub(start) >= phases[phaseIndex].Duration {
+			start, phaseIndex = start.Add(phases[phaseIndex].Duration), phaseIndex+1
 		}
+		seconds[phaseIndex] = append(seconds[phaseIndex], second.Second)
+		percentages[phaseIndex] = append(percentages[phaseIndex], second.percent)
 	}
 	for index, phase := range phases {
 		figures = append(figures, summarizePhase(phase.Name, seconds[index], percentages[index]))
 	}
 	return figures
+}
+
+// joinedSecond is the sum of what all reports have for one second. percent is of the offered rate.
+type joinedSecond struct {
+	Second
+	middle  time.Time
+	percent float64
+}
+
+// joinSeconds returns each second that reports cover, once. Merged reports overlap, because the generators end their
+// ramps at different times.
+func joinSeconds(reports []*Report) (joined []*joinedSecond) {
+	byOffset := map[int]*joinedSecond{}
+	for _, report := range reports {
+		firstOffset := roundToSeconds(report.StartedAt.Sub(reports[0].StartedAt))
+		for index, second := range report.Series {
+			sum := byOffset[firstOffset+index]
+			if sum == nil {
+				sum = &joinedSecond{middle: report.StartedAt.Add(time.Duration(index)*time.Second + time.Second/2)}
+				byOffset[firstOffset+index], joined = sum, append(joined, sum)
+			}
+			sum.merge(second)
+			sum.percent += Divide(100*second.Operations, report.OfferedRate)
+		}
+	}
+	return joined
 }
 
 func (s *Second) mergeLatencies() (latencies Histogram) {

@@ -39,3 +39,13 @@ func TestPhasesCountAStalledSecondAndOmitAGapBetweenReports(t *testing.T) {
 		}
 	}
 }
+
+func TestPhasesCountASecondOfOverlappingReportsOnce(t *testing.T) {
+	// In second 2, half of the generators are still in the ramp.
+	ramp := &Report{StartedAt: testStart, OfferedRate: 100, Series: []Second{{Operations: 100}, {Operations: 100}, {Operations: 50}}}
+	measured := &Report{StartedAt: testStart.Add(2100 * time.Millisecond), OfferedRate: 100, Series: []Second{{Operations: 50}, {Operations: 100}}}
+	figures := SummarizePhases([]*Report{ramp, measured}, testStart, []Phase{{"cold", 2 * time.Second}, {"steady", 2 * time.Second}})
+	if steady := figures[1]; steady.Seconds != 2 || steady.WorstSecondPercent != 100 {
+		t.Errorf("the steady phase is %+v, expected 2 seconds at 100%%", steady)
+	}
+}

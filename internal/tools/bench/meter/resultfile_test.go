@@ -69,8 +69,8 @@ func TestMergeAlignsShardsByTimeAndPlotsThem(t *testing.T) {
 		}
 		svg := timeline.FormatSVG(nil)
 		err = xml.Unmarshal(svg, &plot)
-		if err != nil || !strings.HasPrefix(plot.Title, "<a>") || len(plot.Lines) != 5 || strings.Contains(string(svg), "NaN") {
-			t.Errorf("error is %v, expected the scenario's name and five panels in:\n%s", err, svg)
+		if err != nil || !strings.HasPrefix(plot.Title, "<a>") || len(plot.Lines) != 6 || strings.Contains(string(svg), "NaN") {
+			t.Errorf("error is %v, expected the scenario's name and six panels in:\n%s", err, svg)
 		}
 	}
 }

@@ -40,9 +40,13 @@ func (s *Second) merge(other Second) {
 	s.ListLatency.Merge(other.ListLatency.Histogram)
 }
 
+func roundToSeconds(duration time.Duration) int {
+	return int(duration.Round(time.Second) / time.Second)
+}
+
 // mergeSeries adds other, which started delay later, to series. delay must not be negative.
 func mergeSeries(series, other []Second, delay time.Duration) []Second {
-	offset := int(delay.Round(time.Second) / time.Second)
+	offset := roundToSeconds(delay)
 	for index, second := range other {
 		for len(series) <= offset+index {
 			series = append(series, Second{})

@@ -26,6 +26,7 @@ var measures = []struct {
 }{
 	{"operations/s", false, func(s Second, length int) float64 { return Divide(s.Operations, length) }},
 	{"errors/s", false, func(s Second, length int) float64 { return Divide(s.Errors, length) }},
+	{"median ms", true, func(s Second, _ int) float64 { return s.SmallLatency.GetMilliseconds(50) }},
 	{"p99 ms", true, func(s Second, _ int) float64 { return s.SmallLatency.GetMilliseconds(99) }},
 	{"max ms", true, func(s Second, _ int) float64 { return s.SmallLatency.GetMilliseconds(100) }},
 	{"listing p99 ms", true, func(s Second, _ int) float64 { return s.ListLatency.GetMilliseconds(99) }},
