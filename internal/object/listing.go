@@ -18,7 +18,7 @@ type ListRequest struct {
 	MaxKeys    int    // at least 1
 	// NeedsStorageClasses is false for a caller to which a worker reports every object as STANDARD.
 	NeedsStorageClasses bool
-	// IsInternal marks a worker's own listing, after which a client's listing is still the first.
+	// IsInternal marks a listing that no user has asked for, after which a client's listing is still the first.
 	IsInternal bool
 	Routing    ListRouting `cbor:"-"`
 	// AcceptsRelay lets a worker withhold a large page of a hot listing, which the caller then gets from a relay. Only a router sets it.

@@ -237,6 +237,7 @@ Each was made by a model that had not written the change, and has the bugs that 
 - [A rename or an append stored the partial file of a killed job that a launcher had started](mount-killed-job-of-launcher.md)
 - [A killed job's partial file replaced a rerun's equal output on the mount](mount-killed-job-replaces-equal-rerun.md)
 - [A write on the mount took 143 s, in the queue of its directory's lock](mount-writes-queue-on-directory-lock.md)
+- [The stat of a directory used up the first listings of its subdirectories](mount-stat-takes-first-listing.md)
 - [A listing beside an open new file made old files undeletable on the mount](mount-listing-beside-new-file.md)
 - [One lost reply stopped an appender on the mount for good](mount-lost-reply-blocks-appender.md)
 - [The mount misjudged uploads with an unknown outcome](mount-misjudges-unknown-upload.md)

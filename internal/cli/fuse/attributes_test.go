@@ -42,6 +42,20 @@ func testDirectoryTimes(f fixture) {
 	f.checkEqual("the time after no change of its entries", f.getModificationTime("renamed").String(), expected.String())
 }
 
+// The stat of a directory dates its subdirectories by listing them.
+func TestStatIsNotTheFirstListingOfSubdirectories(t *testing.T) {
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
+	f := startCluster(t).startMount()
+	f.putDirectly("parent/d/e/a", "x")
+	f.getModificationTime("parent")
+	f.putDirectly("parent/d/e/b", "x")
+	f.putDirectly("parent/d/f", "x")
+	f.checkNames("parent/d", "e/", "f")
+	f.checkNames("parent/d/e", "a", "b")
+}
+
 func testTimeOfDirectoryChangedElsewhere(f fixture) {
 	f.put("old/f", nil)
 	f = f.startOwnMount()

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/clientrouter"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -133,14 +134,15 @@ func (f *fileSystem) dateSubdirectories(ctx context.Context, subdirectories []ob
 	return slices.Max(seconds) * int64(time.Second), err
 }
 
-// readFirstKeyTime returns the Last-Modified of the first key under directory, or 0 if there is none. It sends the listings
-// that the lookups of those directories send.
+// readFirstKeyTime returns the Last-Modified of the first key under directory, or 0 if there is none. The caller has not
+// named that directory, so its own listing must still be the first (P6).
 func (f *fileSystem) readFirstKeyTime(ctx context.Context, directory object.Path) (int64, error) {
-	for entry, err := range f.Client.List(ctx, directory, client.ListOptions{Delimiter: "/", PageSize: 1}) {
-		switch {
-		case err != nil:
-			return 0, err
-		case entry.IsPrefix():
+	page, err := clientrouter.Get(f.Client).List(ctx, object.ListRequest{Prefix: directory, Delimiter: "/", MaxKeys: 1, IsInternal: true})
+	if err != nil {
+		return 0, err
+	}
+	for entry := range page.Entries.All() {
+		if entry.IsPrefix() {
 			return f.readFirstKeyTime(ctx, object.NewPath(directory.Bucket(), entry.Key))
 		}
 		return entry.LastModified, nil
