@@ -10,7 +10,7 @@ One machine has no network links, and a killed worker's cores go to the survivor
    Does the ring recover from a zone's loss with a sound store? [The earlier run](where-the-time-goes.md) shows that 27 workers predict neither
    the recovery nor the round trip of 300, so this needs the full size.
 
-Both ran once, with 51b4ab8, on virtual machines with shared hosts. Their network is a userspace tunnel that uses their cores, and their processors differ by up to a factor of two.
+[The final code](#the-final-code) has the latest runs. Both questions first ran once, with 51b4ab8, on virtual machines with shared hosts. Their network is a userspace tunnel that uses their cores, and their processors differ by up to a factor of two.
 The two clusters took 13 and 229 core-hours.
 
 ## Bytes
@@ -145,3 +145,73 @@ The budget for the full size therefore stayed under 40,000:
 | 85 generators of four cores, with one client each | 14,100 operations at 2.3: 32,000 |
 | 150 with two workers, of six cores | 8,000 operations at 2.3, and 14,000 for peers and the store: 32,000 |
 | 20 shards of five cores | 4,000 LISTs at about 5: 20,000 |
+
+### The full rate
+
+One run of 3a48ee3a on those machines, and one more for `verify`, took 328 core-hours. Each phase began by the clock. The workers had `GOMAXPROCS=4`, 10 GiB and no disk tier; the other settings were the defaults.
+
+```sh
+ringcache bench peak --clients 30000 --callers-per-connection 30000 --shard-count 85 --shard-index "$INDEX" \
+    --bucket ringcache --run-id peak1500 --start-at "$START" --ramp 85s --duration 460s --result-file peak.json.gz    # GOGC=400
+```
+
+- **There were 85 clients,** each with its own connections to all workers and 353 callers. The target's 15,000 clients would have about 175 times the connections, and more packets for each operation. That is untested.
+- The run's ID was chosen for an even hash of the 400 prefixes: the busiest shard had 23, where 28 is typical.
+- Each generator timed 20 TCP round trips a second to ten workers' machines. CPU times are from `/proc` every 2 s, and the workers' metrics were read every 5 s.
+- The hosts took 11% of the workers' machines' CPU time in the steady phase, and 33% of the worst one's. In the first run that was 3%.
+
+No answer of 613 million was wrong. `verify` ran from 10 s before the first fault until 45 s after the zone's loss, in two runs. It checked 62,730 requests, with no violation, and one delete of unknown outcome.
+Its slowest read took 19 s. [The plot](../docs/scaling.svg) has every second.
+
+| | Cold start, 85 s | Steady, 300 s | Rolling restart, 25 s | A slow machine, 20 s | A tenth killed, 30 s | Its rejoin, 15 s | A zone silent, 60 s |
+|---|---|---|---|---|---|---|---|
+| Mean share of the rate | 90% | 99.8% | 101% | 76% | 104% | 105% | 60% |
+| Worst five seconds | 3% | 93% | 99% | 35% | 46% | 103% | 12% |
+| Seconds under 95% | 39 | 7 | 1 | 12 | 9 | 2 | 46 |
+| Failed operations | 95 | 0 | 0 | 0 | 1 write | 0 | 11 writes |
+| Median request, with the backlog | 20 s | 6.4 ms | 7.2 ms | 4.1 s | 6.6 s | 39 ms | 23 s |
+| The median generator's p99 | 25 s | 0.79 s | 107 ms | 7.1 s | 8.9 s | 1.4 s | 26 s |
+| The network's round trip: median, p99, in ms | 9.2, 94 | 5.4, 64 | 5.4, 64 | 5.1, 64 | 8.4, 71 | 7.8, 105 | 5.6, 65 |
+| Worker µs per operation | 201 | 113 | 129 | 149 | 145 | 157 | 261 |
+| Workers' machines idle | 39% | 50% | 48% | 54% | 47% | 45% | 35% of the survivors |
+| LISTs/s | 107,000 | 82,000 | 84,000 | 82,000 | 89,000 | 75,000 | 93,000 |
+| Members at the end | 291 | 278 | 276 | 277 | 248 | 278 | 177 |
+
+**The packet budget held.** In the steady phase a generator had 37,000 packets a second (2.6 an operation), a workers' machine 29,000, and a shard 15,000. The ring served 1.8 million operations/s while it cleared the cold start's backlog.
+The 8.7 million operations still due at 85 s were dropped, as at the end of every ramp. No shard collapsed.
+
+**Cold start.** Nine tenths of the members had 90% of their records at 30 s (42 s before), and the rate was full from 40 s. The first refreshes still came as a wave of 170,000 LISTs a second at 30 s. The store refused 37,000 requests then,
+the rate fell back to 40%, and nearly all of the 95 failures came. Those that the report quotes are `SlowDown` from admission.
+
+**The p99 of the steady phase is 36 s, which is the backlog of a few generators.** The hosts took 42 and 38% of the CPU time of the two slowest. Their median round trips were 27 and 21 ms, and 353 callers need a mean under 25 ms.
+Over all generators, the logarithm of the p99 follows the stolen time (correlation 0.8). But the goal is missed without them too: the best generator had 82 ms, against its network's 44.
+The ring changed 21 times in those five minutes, as workers on slow machines left, and they stay out for nine minutes. In ten seconds without a change, the median generator's p99 was 37 ms against 29, and an operation took 99 µs.
+
+Of the steady profile, system calls are 27%, LISTs 14%, and the Go scheduler 15%. Peers sent 134,000 messages a second: 31,000 recalls, 22,000 reports, 18,000 for membership and 15,000 fetches.
+Even between ring changes, every worker sent about 40 reports and relayed 11 calls a second. That was not traced.
+
+**Rolling restart.** Seven workers drained and restarted, 3 s apart. A restart of all 300 was not run.
+
+**A slow machine cost far more than [one slow worker on one machine](fault-timeline.md).** Both of its workers were stopped for 96 ms of every 100, for 15 s. One left for slowness after 9 s. The other was removed as failed after 2 s,
+**joined again 2 s later while it was still slow, and then stayed.** The rate fell as low as 5% in a second, with the machines half idle, and was full as soon as the fault ended. By reading, a joiner's delay is checked only if it had left for slowness (`checkRecovery`).
+Why it did not leave again was not traced.
+
+**A tenth** was removed after 0.8 to 1.1 s. It met the slow machine's backlog of 6 s, so every caller was busy from the start, which probably lowered the 46%. The rate was full after 9 s. The rejoin took 3.4 s.
+
+**The zone's** workers got SIGSTOP, and its machines were partitioned from all others within 2.5 s. It was removed after 1.3 s. The rate was 12% for five seconds, about 30% for twenty, and full after 29 s, when 88% of the survivors had 90% of their records.
+Then seven more workers left for slowness within 14 s, and the rate fell to 42%. It was full again from 53 s, with a backlog of 25 s left at the end. No read failed. The writes that failed had an unknown outcome.
+The ring extended 127,000 partitions a second (59,000 in the first run). The surviving machines were 29% idle meanwhile.
+
+None of these causes has been fixed, so the run was not repeated.
+
+### The cold directory
+
+| 3,000 clients, each with its own connections | Pages that the average client read | LISTs | For each page | Slowest first page | Million entries/s |
+|---|---|---|---|---|---|
+| 300 workers before the load above, stopped after 40 s | 1,130 | 2,574 | 2.3 | 1.7 s | 82 |
+| 12 workers and the clients on six shared cores (240408c3), to the end in 626 s | 5,000 | 8,946 | 1.8 | 1.5 s | 24 |
+| The same (28dbbd8), beside other jobs, stopped after 510 s | About 2,600 | 6,315 | 2.4 | | 15 |
+
+The first two had no error or wrong answer, and the third left no report. The first row includes the read-ahead and the fastest clients' lead, so a whole directory would cost less. Five workers left for slowness during it.
+**The goal of 1.2 is missed.** The clients drift apart: by 460 pages after 30 s on 300 workers, and by 100 to 350 pages on one machine, which takes them up to a view's life or more. The second run had 1,051 refreshes for 2,265 sections read ahead.
+The [delays that kept clients together](stampede-lists.md) gave 1.1 to 1.2, and were removed with the design that had them.
