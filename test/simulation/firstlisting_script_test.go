@@ -105,3 +105,42 @@ func TestScriptLaterPageDoesNotContinueInAnOlderView(t *testing.T) {
 		t.Errorf("the recursive listing has %d files, expected %d", listedCount, fileCount+1)
 	}
 }
+
+// ListObjects (version 1) has no token: each later page starts after the last name of the previous one.
+func TestScriptPageWithStartAfterDoesNotEndInAnOlderView(t *testing.T) {
+	const fileCount = 50
+	for _, workerCount := range []int{1, 3} {
+		for _, delimiter := range []string{"", "/"} {
+			for _, maxKeys := range []int{7, 20} {
+				s := startWithUnlistedDirectory(t, workerCount, "d/", fileCount)
+				request := newQuery("d/", delimiter)
+				request.MaxKeys = maxKeys
+				for listedCount := 0; listedCount < fileCount; listedCount += maxKeys {
+					s.expectFirstPage(request, min(maxKeys, fileCount-listedCount))
+					request.StartAfter = fmt.Sprintf("d/%02d", listedCount+maxKeys-1)
+				}
+			}
+		}
+	}
+}
+
+// A job finds its input directory empty, and checks again after the upload. A wider view has taken the directory in between.
+func TestScriptShortViewDoesNotEndARepeatedListing(t *testing.T) {
+	const fileCount = 50
+	for _, workerCount := range []int{1, 3} {
+		for _, delimiter := range []string{"", "/"} {
+			s := startWithUnlistedDirectory(t, workerCount, "d/", 0)
+			short, root := newQuery("d/", delimiter), newQuery("", "")
+			short.MaxKeys, root.Caller.IsStrict = 1, true
+			s.expectFirstPage(short, 0)
+			s.list(root)
+			for index := range fileCount {
+				s.putDirectly(s.addKey(fmt.Sprintf("d/%02d", index)))
+			}
+			s.wait(time.Millisecond)
+			short.Caller.IsStrict = true
+			s.expectFirstPage(short, 1)
+			s.expectFirstPage(newQuery("d/", delimiter), fileCount)
+		}
+	}
+}

@@ -72,7 +72,8 @@
 //     stalenesses. A directory's first listing asks the store unless a view has all of it, with only old files. A
 //     worker's internal listing does not count as one. A cached page may answer it if a LIST that started during the
 //     request has returned exactly that page, as all of the directory. A page is repeated only with the same delimiter,
-//     and only as far as the store has listed it. Its other slices are read like those of a later page.
+//     only as far as the store has listed it, and only to the end of a view of its own listing. Its other slices are read
+//     like those of a later page. So is a page with a start-after, which is how ListObjects (version 1) continues.
 //   - R14 Commit marker. Whatever its age, a marker's version is dirty in every view, and no owner or page serves it,
 //     until the home of the marker's directory has confirmed it. For a version that it has not, the home syncs the
 //     directory, and records it once no further write can get that fingerprint. While it has the record, it shares the

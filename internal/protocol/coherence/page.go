@@ -93,7 +93,7 @@ func (pr *pageReader) readPage(request object.ListRequest, priority scheduler.Pr
 	if err == nil && pr.network.IsOwnedElsewhere(b.query.HashSection(b.cursor.SectionStart)) {
 		err = object.ErrNotOwner
 	}
-	r := &pageRead{pageBuilder: b, start: b, priority: priority, isClient: true, isRepeated: !b.hasToken && b.cursor.After != "", readSince: pr.network.Now(), deadline: pr.network.NewDeadline(), done: done}
+	r := &pageRead{pageBuilder: b, start: b, priority: priority, isClient: true, readSince: pr.network.Now(), deadline: pr.network.NewDeadline(), done: done}
 	r.isInternal, r.isSample = request.IsInternal, request.Routing == object.ViaOwnerAsSample
 	pr.lastPageNumber++
 	r.number, r.arrivedAt = pr.lastPageNumber, r.readSince
@@ -226,6 +226,14 @@ func (r *pageRead) repeatsPosition() bool {
 	return r.isRepeated && (r.repeatedEnd == "" || r.position < r.repeatedEnd)
 }
 
+// limitRepetition follows a slice from a view of the listing itself. If that view ends early, the store had further names,
+// which the view of an ancestor can lack although it agreed with an earlier listing (R13).
+func (r *pageRead) limitRepetition(found *slice) {
+	if found.ViewEnd != "" {
+		r.repeatedEnd = min(r.repeatedEnd, span.GetPositionAfter(r.query, found.ViewEnd))
+	}
+}
+
 // recordListedPage makes later requests for the page of r repeated ones up to end, if r is a client's (R13).
 func (pr *pageReader) recordListedPage(r *pageRead, end object.Path, now clock.Time) {
 	if r.isClient && !r.isInternal {
@@ -248,6 +256,9 @@ func (pr *pageReader) readSliceAtServer(r *pageRead, w *watch, now clock.Time) {
 		case err != nil:
 		case found.Outcome == sliceFound:
 			w.recordListing(now)
+			if w.Query == r.query {
+				r.limitRepetition(found)
+			}
 			pr.resolveSlice(r, found)
 			return
 		case found.GapEnd != "":

@@ -113,6 +113,7 @@ type sharedConfirmation struct {
 // readResponse adds a slice of u, a finished update of v that started during the request, to the page of r.
 func (pr *pageReader) readResponse(r *pageRead, v *view, u *update) {
 	found := new(v.cutSlice(new(r.newSliceRequest(0, true)), u.snapshot, nil))
+	r.limitRepetition(found)
 	if !r.isClient || r.passIndex == lastPassIndex || !u.dirtyMarkers.Overlaps(span.New(r.position, found.End)) {
 		pr.resolveSlice(r, found)
 		return
