@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"container/list"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -43,8 +42,6 @@ type hangLimit struct {
 	isRecovering, hasTimer bool
 	tokens                 float64
 	probes                 *probeBudget
-	// waiter is the element in probes.waiters, or nil.
-	waiter *list.Element
 }
 
 // probeBudget is shared by the hanging prefixes of a worker, because one shard of the store has many.
@@ -56,29 +53,6 @@ type probeBudget struct {
 	hasFailureTimer bool
 	// drainingUntil is drainPeriod after the latest confirmation of a hang.
 	drainingUntil clock.Time
-	// waiters has each *hangLimit that waits for a probe, oldest first.
-	waiters list.List
-}
-
-// hasTokenFor reserves the last token of a drainPeriod for the prefix that has waited longest. A prefix that gets no probe has
-// no timeout either, so its limit would expire after hangMemory, and release its requests to a shard that is still behind.
-// Afterwards that expiry is useful: without it, a backlog in the workers can keep a sound shard slow and its prefixes limited.
-func (b *probeBudget) hasTokenFor(l *hangLimit, now clock.Time) bool {
-	for b.waiters.Len() > 0 {
-		first := b.waiters.Front().Value.(*hangLimit)
-		if first.arrivals.Len() > 0 {
-			return b.tokens >= 2 || (b.tokens >= 1 && (first == l || now >= b.drainingUntil))
-		}
-		b.removeWaiter(first)
-	}
-	return b.tokens >= 1
-}
-
-func (b *probeBudget) removeWaiter(l *hangLimit) {
-	if l.waiter != nil {
-		b.waiters.Remove(l.waiter)
-		l.waiter = nil
-	}
 }
 
 func (l *hangLimit) covers(r *Request, now clock.Time) bool {
@@ -179,11 +153,8 @@ func (l *hangLimit) isAvailable(s *Scheduler) bool {
 		l.probes.tokens = min(l.probes.tokens+probeRate*s.now.Sub(l.probes.refilledAt).Seconds(), probeBurst)
 	}
 	l.probes.refilledAt = s.now
-	if l.tokens >= 1 || l.probes.hasTokenFor(l, s.now) || !l.isLimiting(s.now) {
+	if l.tokens >= 1 || l.probes.tokens >= 1 || !l.isLimiting(s.now) {
 		return true
-	}
-	if l.waiter == nil {
-		l.waiter = l.probes.waiters.PushBack(l)
 	}
 	if !l.hasTimer {
 		l.hasTimer = true
@@ -200,7 +171,6 @@ func (l *hangLimit) acquire(*Request) {
 		l.tokens--
 	} else {
 		l.probes.tokens = max(l.probes.tokens-1, 0)
-		l.probes.removeWaiter(l)
 	}
 }
 

@@ -51,17 +51,7 @@ func TestOverloadedShardRecovers(t *testing.T) {
 	}
 }
 
-func TestShardWithoutEnoughCapacityDrainsAndServes(t *testing.T) {
-	t.Parallel()
-	m, shardLists, _ := startShardLoad(100)
-	m.shard.capacity = shardCapacity / 2
-	m.runFor(90 * time.Second)
-	if served := shardLists.measureRate(2 * time.Minute); served < m.shard.capacity/4 {
-		t.Errorf("the shard served %.0f LISTs/s and has %d requests queued, expected %.0f LISTs/s", served, len(m.shard.queue), m.shard.capacity/4)
-	}
-}
-
-// The first queue takes over a minute to drain. Later, slow answers end the limit, and the waiting requests form another.
+// The limit ends a minute after the last timeout, and the waiting requests overload the shard again.
 func TestKnownIssueShardWithoutEnoughCapacityCollapsesRepeatedly(t *testing.T) {
 	t.Parallel()
 	m, shardLists, _ := startShardLoad(100)
