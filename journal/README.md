@@ -11,7 +11,7 @@ of its time, and its package paths can be outdated. [docs/](../docs) describes t
 | Writes | [write-through](write-through.md), [abandoned-writes](abandoned-writes.md), [outdated-reads](outdated-reads.md), [caching-written-bytes](caching-written-bytes.md), [faster-direct-writer](faster-direct-writer.md) | |
 | Data safety | [data-safety-outcomes](data-safety-outcomes.md), [trash](trash.md), [delete-guard](delete-guard.md), [move-races](move-races.md), [log-deletion-order](log-deletion-order.md), [assumptions](assumptions.md) | |
 | Blocks | [eviction-policy](eviction-policy.md), [large-reads](large-reads.md), [block-moves](block-moves.md), [hot-paths](hot-paths.md), [pins-in-the-store](pins-in-the-store.md), [read-ahead](read-ahead.md), [column-reads](column-reads.md), [zone-local-blocks](zone-local-blocks.md), [readers-in-lockstep](readers-in-lockstep.md), [disk-tier-direct-io](disk-tier-direct-io.md), [disk-tier-disks-and-erasure](disk-tier-disks-and-erasure.md), [huge-page-arena](huge-page-arena.md), [write-behind](write-behind.md) | |
-| The store | [store-scheduler](store-scheduler.md), [listing-pacing](listing-pacing.md), [store-rate-limiter](store-rate-limiter.md), [store-client](store-client.md), [other-stores](other-stores.md), [request-meaning](request-meaning.md), [object-properties](object-properties.md), [checksums](checksums.md), [store-rejections](store-rejections.md), [hanging-store](hanging-store.md) | |
+| The store | [store-scheduler](store-scheduler.md), [listing-pacing](listing-pacing.md), [refresh-waves](refresh-waves.md), [store-rate-limiter](store-rate-limiter.md), [store-client](store-client.md), [other-stores](other-stores.md), [request-meaning](request-meaning.md), [object-properties](object-properties.md), [checksums](checksums.md), [store-rejections](store-rejections.md), [hanging-store](hanging-store.md) | |
 | Servers | [hit-path](hit-path.md), [hits-during-installs](hits-during-installs.md), [native-transport](native-transport.md), [http-server](http-server.md), [overload](overload.md), [admission](admission.md), [typed-requests](typed-requests.md), [cost-of-an-operation](cost-of-an-operation.md), [admission-by-queueing](admission-by-queueing.md), [keys-reload](keys-reload.md), [one-poller](one-poller.md), [slowest-requests](slowest-requests.md), [s3-read-options](s3-read-options.md) | |
 | Clients | [python-client](python-client.md), [mount](mount.md), [mount-write-path](mount-write-path.md), [command-line-and-gateway](command-line-and-gateway.md), [python-writes](python-writes.md), [sidecar-protocol](sidecar-protocol.md), [writer-commit](writer-commit.md), [mount-close](mount-close.md), [mount-write-back](mount-write-back.md), [mount-locks](mount-locks.md), [mount-lookups](mount-lookups.md), [mount-tags](mount-tags.md), [mount-reads](mount-reads.md), [mount-streaming](mount-streaming.md), [one-copy-per-host](one-copy-per-host.md) | |
 | Shared clusters | [usage](usage.md), [quotas-and-reserves](quotas-and-reserves.md), [web-identity](web-identity.md), [csi](csi.md) | |

@@ -68,7 +68,7 @@ Eight answers in a row exempt a prefix. A store that always answers within 12 s 
 | Prompt answers on other paths keep a prefix out | No gain, so it was removed |
 
 **Costs.** A prefix that takes 3 s after a hang of 20 s served 3 of 30 requests a second in its first 10 s, against 10. A prefix that became slow 10 s after another began to hang had a p90 of 14 s instead of 7 s, without failures.
-**Not solved.** A shard that keeps 60% of its capacity and sends no 503 drains, serves 70% for a while, and collapses again when the limit expires. Its queue no longer grows without end, but its mean goodput is still poor.
+**Not solved.** A shard that keeps 60% of its capacity and sends no 503 drains, serves 70% for a while, and collapses again when the limit expires. Its mean goodput is poor, and [its queue grows](#turns-for-probes) with each collapse.
 
 ## A part that answers 503
 
@@ -91,16 +91,55 @@ One shard had one core of a busy machine, 150 frontends in one process, and an o
 | Only abandoned reads are dropped | 7,000, beside a linter | 1,800 to 2,200 | 269 MB after 6 s and growing |
 
 A limit in the shard was not built: the backlog is in socket buffers, and a refusal there needs the same HTTP/2 work as an answer.
-A frontend without a recent answer sends a call that has no latency, and answers `SlowDown` while that has waited over 300 ms. These refusals are not in the emulator's counts.
+A frontend without a recent answer sends a call that has no latency, and answers `SlowDown` while that has waited over 300 ms. Its next probe carries their number to the shard's counts.
 
 The run's 322 warnings about `BadDigest` were the workers' checksum probes: each came in the seconds in which workers started. They are no longer logged.
 
-## The wave of refreshes
-
-It was left as it is. A view server may list at 1.5 times its mean over 30 s, plus one view in each slot. That is about 120,000 LISTs a second in this ring, so the schedule probably moves little of a crest of 145,000.
-The real period is 25 s, so a factor of 1.2 is the floor, and near it views would be refreshed early in every period. This is arithmetic, and was not simulated.
+The [wave of refreshes](refresh-waves.md) has its own entry.
 
 ## The audit on idle cores
 
 The audit's `overload` had failed on four busy cores with and without these changes. On 16 idle cores, 3cd9345 and e9f90bc ran side by side twice, and all four runs passed.
 `pipelines` with 17 workers passed once on 22 cores. One pair of the default mix took 5.07 and 5.06 store requests per 1,000, with a p99 of 0.81 and 1.00 ms.
+
+## The collapse on real processes
+
+Three workers, each with a frontend, ten shards and `bench peak` shared four busy cores. The load had the target's proportions: 400 prefixes, 0.6 operations a second for each page, and 40 for each caller.
+It had 8 million files unless stated, so a shard got about 40 requests a second. Two patches kept the scale: the schedulers counted 300 members, and one shard served its calls, probes and abandoned ones included,
+one at a time with a fixed cost, which doubled at a queue of 300. Starving it with `SIGSTOP` failed, because the shortest slices still served this load.
+"Before" is 28dbbd8 without b846f02 and f41f747. Each row is one pair, run side by side. No answer was wrong in any run. The second row and the pauses also had the new spread of refreshes.
+
+| The shard's capacity | Before | With both changes |
+|---|---|---|
+| 8 a second for 10 s, then 5 times its load | 1 to 53% of the rate for 50 s after the stall; 163 errors | The full rate 5 to 10 s after it; 1 error |
+| The same, then 1.8 times for 80 s | 5% on average; 1,486 errors | 15%; 60 errors |
+| The same in a cold start of 12 million files, then 1.7 times | 1 to 16%; 2,384 errors | 2 to 12%; 183 errors |
+| Paused for 20 s | Not run | The full rate for 5 s, then 1 to 27%, and full within 5 s of the end; 18 errors |
+| Paused for 400 ms in every 3 s | Not run | The full rate, and no `SlowDown` |
+| Sound, behind a proxy with round trips of 20 to 100 ms; 12 million files | Not run | No `SlowDown` in two runs of 130 s |
+
+- Both builds were at their full rate within 10 s of the shard's full capacity, where a run lasted that long. With a frontend that never refuses, and 6 million files, b846f02 alone took 25 to 30 s after a stall of 15 s.
+- **The other shards' paths do not keep their rate,** because the callers are shared and soon all wait for the one shard. The workers went on listing the other shards.
+- **A shard with under twice its load does not recover from a stall.** Its views expire, and then the stats under them are HEADs, which compete with the LISTs that would end them.
+  The scale makes this harsher than in a large ring, since one view's pages are 300 ms of this shard's time.
+- The wrong guess was that the cost rule lets those views expire for lack of demand: refreshing all of them regardless also gave 15%. With 100 attempts after a 503 as well, instead of 12, the rate returned after 70 s,
+  since one failed page discards all pages of its view. That was one run, and would keep a throttled store's retries alive for minutes, so it was not adopted.
+- Behind the proxy, up to 230 requests were queued in every second sample, without a 503. Probably the jitter passes for a queue, so that the workers probe their windows every 2 s. It was not traced.
+- After the pause, the emulator had counted 2,570 refusals, and the workers 2,536.
+
+## Turns for probes
+
+`TestKnownIssueShardWithoutEnoughCapacityCollapsesRepeatedly` has this cause: the prefixes race for the worker's two probes a second, and some get none. They then have no timeout for a minute, so their limits expire while the shard is still behind.
+The table has the model's LISTs a second, of 75, for six seeds.
+
+| Build | Half of the capacity, from 90 to 300 s | Its queue at the end | A stall of 5 s: the first 90 s | Afterwards |
+|---|---|---|---|---|
+| Probes by chance | 2 to 3 | 4,100 to 4,600 | 56 to 59 | 74 to 75 |
+| Probes in turn | 20 to 23 | 59 to 152 | 46 to 51 | 59 to 61 for five seeds, which stay limited |
+| In turn only during a drain period | 23 to 25 | 34 to 1,174 | 52 to 56 | 75 to 76 |
+
+On real processes the last build was a trade-off. With a shard at under twice its load and no 503, it collapsed once instead of three times. From 80 s after the stall, for 210 s, it had 46 errors instead of 601,
+but 8.7% of the ring's rate instead of 13.6%. With 60% of that capacity, both builds stayed at about 5% for 110 s. Each is one pair. It does not meet the test's limit either, so it was withdrawn.
+The commit "Give a draining shard's prefixes their probes in turn" has it, with a test.
+
+`TestKnownIssueWholeStoreBecomesVerySlow` was left too: a worker can tell a slow store from a queue only by sending less, which fails the requests that the test counts. No change was tried.

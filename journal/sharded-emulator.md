@@ -35,3 +35,20 @@ loop over 2 billion files with the default latencies. Each figure is CPU time pe
 
 The guess for a frontend was 150 µs a page. Computing the entries takes only 10% of its time and the XML 13%. System calls take 24%,
 and most of the rest is HTTP/2 and waking an idle process. No part was large enough to optimize by itself.
+
+## A shard's limit
+
+One shard had one core. 150 frontends in one process, on three others, sent bursts of 60 full pages for 6 s. Each row is one run.
+
+| Offered/s | Refused | CPU time per page |
+|---|---|---|
+| 4,000 | 0 | 102 µs |
+| 8,000 | 0 | 91 µs |
+| 12,000 | 0 | 73 µs |
+| 16,000 | 17% | |
+| 24,000 | About half; it served about 9,000 a second | |
+
+The profile is flat: a quarter is the handler, with 8% for the page, 17% system calls, 12% the growth of new goroutines' stacks, and most of the rest HTTP/2 and Go's scheduler. Nothing was changed.
+
+A page takes 3.0 packets at the shard. A machine whose tunnel carries [40,000 a second](many-machines.md#the-whole-ring) therefore serves at most 13,000 pages, with any number of cores.
+The busiest of 20 shards typically has 28 of 400 prefixes, which was 10,000 pages a second at the crest of the run that collapsed. So more and smaller machines should help, and more cores should not.

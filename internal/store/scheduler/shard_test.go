@@ -51,7 +51,7 @@ func TestOverloadedShardRecovers(t *testing.T) {
 	}
 }
 
-// The limit ends a minute after the last timeout, and the waiting requests overload the shard again.
+// A prefix that gets no probe has no timeout, so its limit ends after a minute, and the waiting requests overload the shard again.
 func TestKnownIssueShardWithoutEnoughCapacityCollapsesRepeatedly(t *testing.T) {
 	t.Parallel()
 	m, shardLists, _ := startShardLoad(100)
