@@ -11,28 +11,43 @@ import (
 
 // checkLocation only logs its findings: a location that does not work fails the mutations that need it, and no read.
 func (t *Trash) checkLocation(ctx context.Context, location object.Path) {
-	if err := t.probeLocation(ctx, location); err != nil && ctx.Err() == nil {
+	switch err := t.probeLocation(ctx, location); {
+	case err == nil || ctx.Err() != nil:
+	case isTransient(err):
+		t.config.Logger.Warn("the trash's location could not be checked", "location", "s3://"+string(location), "error", err)
+	default:
 		t.config.Logger.Warn("the trash's location is not usable as expected", "location", "s3://"+string(location), "error", err)
 	}
+}
+
+// addDiagnosis returns a transient err unchanged, because it says nothing about the location. err may be nil.
+func addDiagnosis(diagnosis string, err error) error {
+	switch {
+	case err == nil:
+		return errors.New(diagnosis)
+	case isTransient(err):
+		return err
+	}
+	return fmt.Errorf("%s: %w", diagnosis, err)
 }
 
 // probeLocation writes and deletes an object. Its name is that of a record that has expired, so a sweep deletes a leftover.
 func (t *Trash) probeLocation(ctx context.Context, location object.Path) error {
 	name := getShard(location, 0).getHashedPrefix("_probe") + object.Path(copyID{reason: "probe", nonce: newNonce()}.String()+recordSuffix)
 	if err := t.putText(ctx, name, ""); err != nil {
-		return fmt.Errorf("a PUT failed, so deletes and overwrites that need a copy will fail: %w", err)
+		return addDiagnosis("a PUT failed, so deletes and overwrites that need a copy will fail", err)
 	}
 	t.reachedBuckets.Store(location.Bucket(), true)
 	details, headErr := t.inspectObject(ctx, name)
 	if err := t.deleteObject(ctx, name); err != nil {
-		return fmt.Errorf("a DELETE failed, as under Object Lock, so copies will not expire: %w", err)
+		return addDiagnosis("a DELETE failed, as under Object Lock, so copies will not expire", err)
 	}
 	if headErr == nil && details.IsVersioned() {
 		return errors.New("its bucket has versioning or Object Lock, so expiry and purge erase nothing " +
 			"until a lifecycle rule deletes the noncurrent versions")
 	}
 	if _, err := t.inspectObject(ctx, name); !errors.Is(err, object.ErrNotFound) {
-		return errors.Join(errors.New("a HEAD did not report a deleted object as absent"), err)
+		return addDiagnosis("a HEAD did not report a deleted object as absent", err)
 	}
 	return nil
 }

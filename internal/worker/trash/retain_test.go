@@ -483,3 +483,23 @@ func TestProbeWarnsOfALocationThatErasesNothing(t *testing.T) {
 		t.Errorf("the log is %q, expected warnings of versioning and of a failed DELETE", log)
 	}
 }
+
+func TestProbeDiagnosesOnlyPermanentErrors(t *testing.T) {
+	t.Parallel()
+	for operation, diagnosis := range map[string]string{"PutObject": "will fail", "DeleteObject": "Object Lock", "HeadObject": "as absent"} {
+		for _, status := range []int{http.StatusForbidden, http.StatusInternalServerError, http.StatusServiceUnavailable} {
+			if operation == "HeadObject" && status == http.StatusServiceUnavailable {
+				continue // Its retries take 10 s.
+			}
+			t.Run(operation+" "+http.StatusText(status), func(t *testing.T) {
+				f := newFixture(t)
+				f.addFault(emulator.Fault{Kind: emulator.FaultError, Status: status, Operations: []string{operation}})
+				f.checkLocation(t.Context(), testControl)
+				log, isPermanent := f.log.String(), status == http.StatusForbidden
+				if strings.Contains(log, diagnosis) != isPermanent || strings.Contains(log, "could not be checked") == isPermanent {
+					t.Errorf("the log is %q, expected %q for status 403, and \"could not be checked\" for any other", log, diagnosis)
+				}
+			})
+		}
+	}
+}
