@@ -27,7 +27,7 @@ const (
 	healthyDisk diskMode = "healthy"
 	fullDisk    diskMode = "full"    // creates and writes get ENOSPC
 	failingDisk diskMode = "failing" // opens, reads and writes get EIO
-	hungDisk    diskMode = "hung"    // requests wait for another mode, and signals do not interrupt them
+	hungDisk    diskMode = "hung"    // opens, reads and writes wait for another mode, and signals do not interrupt them
 )
 
 // disk is a cache directory. It is a FUSE mount of backingDirectory, so that reads can hang as well as writes.
@@ -71,7 +71,8 @@ func (d *disk) setMode(mode diskMode) {
 	d.modeChanged.Broadcast()
 }
 
-// applyMode waits while the disk hangs, and returns the status of a request of kind "lookup", "open", "read" or "write".
+// applyMode waits while the disk hangs, and returns the status of a request of kind "open", "read" or "write".
+// Lookups always succeed, as from the kernel's cache. A hung one would stop a worker before its first write.
 func (d *disk) applyMode(kind string) fuse.Status {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -84,7 +85,7 @@ func (d *disk) applyMode(kind string) fuse.Status {
 	status := fuse.OK
 	if d.mode == fullDisk && kind == "write" {
 		status = fuse.Status(syscall.ENOSPC)
-	} else if d.mode == failingDisk && kind != "lookup" {
+	} else if d.mode == failingDisk {
 		status = fuse.EIO
 	}
 	if !status.Ok() {
@@ -99,11 +100,6 @@ func formatDiskEvent(kind string, mode diskMode) string {
 
 // backingFlags leaves out O_DIRECT, because the buffers of FUSE requests are not aligned.
 const backingFlags = syscall.O_ACCMODE | syscall.O_CREAT | syscall.O_EXCL | syscall.O_TRUNC
-
-func (d *disk) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	d.applyMode("lookup")
-	return d.RawFileSystem.Lookup(cancel, header, name, out)
-}
 
 // Open bypasses the page cache, so that every read meets the disk's mode and the damage of its files.
 func (d *disk) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
