@@ -356,3 +356,4 @@ Each was made by a model that had not written the change, and has the bugs that 
 - [A quota evicted pins at a join](quota-evicted-pins-at-a-join.md)
 - [Check of the cold start's changes](check-of-the-cold-start.md)
 - [Review of six changed tests](review-of-replaced-tests.md)
+- [Check of 0.1.0's tests, the mount's `mkdir` and admission in a takeover](check-of-compatibility-and-takeover-admission.md)

@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/timeouts"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
@@ -45,4 +47,33 @@ func TestOutageLease(t *testing.T) {
 		return len(output) > 0
 	})
 	readFiles()
+}
+
+// The listing's view answers the lookups, so they create no entries, and no rule extends a view of under one page.
+// A mount lists each directory that it looks up.
+func TestKnownIssueOutageLeaseOmitsSmallListedDirectory(t *testing.T) {
+	f := startPolicyFixture(t, "--outage-lease=10m")
+	const fileCount = 12
+	reader := clustertest.Dial(t, f.cluster)
+	f.run("policy", "set", f.formatURL("data/"), "--immutable")
+	for index := range fileCount {
+		f.direct.Put(fmt.Sprint("data/", index), fmt.Sprint(index))
+	}
+	readFiles := func(ctx context.Context) error {
+		for index := range fileCount {
+			if _, err := reader.ReadFile(ctx, f.direct.Path(fmt.Sprint("data/", index))); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	f.cached.List(f.cached.NewListRequest("data/", "/"))
+	clustertest.RequireNoError(t, readFiles(t.Context()))
+
+	f.cluster.Emulator.Pause()
+	defer f.cluster.Emulator.Resume()
+	time.Sleep(2 * policyBound)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	knownissue.Check(t, readFiles(ctx) == nil, "the cached files of a small, listed directory stay readable in a store outage")
 }
