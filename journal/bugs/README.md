@@ -24,6 +24,7 @@ Each was made by a model that had not written the change, and has the bugs that 
 - [The caching of written bytes](staged-bytes.md)
 - [Admission and the circuit breaker](check-of-admission-and-the-circuit-breaker.md)
 - [The last changes](check-of-the-last-changes.md)
+- [First listings and revocation](check-of-first-listings-and-revocation.md)
 
 ## Coherence and listings
 
