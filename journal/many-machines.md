@@ -122,7 +122,10 @@ Plain TCP ran for 7 s before and after each measurement. "From disk" is the work
 - Twelve workers served 4.2 times the mean of the two rings of three, and 95% of what the same machines had served as three rings. No read failed or was wrong.
 - **The 85% of plain TCP is missed.** The workers' machines were 40 to 55% idle, and waited for their disks 3 to 5% of the time. A probable cause is the hosts, which took 3 to 35% of a machine's CPU time:
   hashing gives each worker of a zone equal bytes, so the slowest sets the rate, whereas plain TCP takes more from the faster ones. That cannot explain the first row, which has one worker a zone.
-- The ring of twelve read 6% of its bytes from the store, although every file had been read once. The small rings read none. That was not traced.
+- The ring of twelve read 6% of its bytes from the store, although every file had been read once. The small rings read none. **The guess that the fill had skipped disk writes was wrong:** no worker logged a disk error, as a skipped write does.
+  The evidence points to the clients' hedges around a slow block owner, whose second choice fetches the block from the store. Those GETs had 2 MiB, against 7.6 in the fill. The worker that fetched least in each zone (0 to 0.13 GB)
+  had lost 25 to 35% of its CPU time to its host, and the four that had lost under 8% fetched 0.5 to 1.1 GB. The run did not count hedges.
+  Four local workers reproduced it in three runs of three. After a fill of 768 MiB they fetched nothing in 4 s. With one stopped for 150 ms of every 200, the other three fetched 57, 105 and 79 MiB, and that one none.
 - **A model:** 24 clients read one cold file of 2 GiB. Two zones took 11.5 to 15.1 s, and the zone with the slowest hosts 23 to 32 s. The store sent it 1.04 times. Each worker sent 3.2 to 6.4 GB, and 8% of all bytes crossed zones.
 - **A zone's workers were stopped with SIGSTOP.** The slowest read took 1.8 s in one other zone, 3.2 s in the slow one, and 2.2 s in the stopped one. None failed.
 
@@ -193,8 +196,8 @@ Even between ring changes, every worker sent about 40 reports and relayed 11 cal
 **Rolling restart.** Seven workers drained and restarted, 3 s apart. A restart of all 300 was not run.
 
 **A slow machine cost far more than [one slow worker on one machine](fault-timeline.md).** Both of its workers were stopped for 96 ms of every 100, for 15 s. One left for slowness after 9 s. The other was removed as failed after 2 s,
-**joined again 2 s later while it was still slow, and then stayed.** The rate fell as low as 5% in a second, with the machines half idle, and was full as soon as the fault ended. By reading, a joiner's delay is checked only if it had left for slowness (`checkRecovery`).
-Why it did not leave again was not traced.
+**joined again 2 s later while it was still slow, and then stayed.** The rate fell as low as 5% in a second, with the machines half idle, and was full as soon as the fault ended.
+[Three rules let it stay](bugs/jitter-hides-a-stalled-worker.md), and the network's jitter alone suffices in the simulator.
 
 **A tenth** was removed after 0.8 to 1.1 s. It met the slow machine's backlog of 6 s, so every caller was busy from the start, which probably lowered the 46%. The rate was full after 9 s. The rejoin took 3.4 s.
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 const slowDrainBranch = "ended: this worker is slower than its witnesses"
@@ -40,6 +41,12 @@ func (s *script) throttleCPU(workers ...*worker) (repair func()) {
 		s.schedule(nil, s.drawDuration(0, 400*time.Millisecond), func() { throttle(w) })
 	}
 	return func() { isRepaired = true }
+}
+
+// applyCPUQuota stops w for 96 ms in every 101, until the script ends.
+func (s *script) applyCPUQuota(w *worker) {
+	s.pauseWorker(w, 96*time.Millisecond)
+	s.schedule(nil, 101*time.Millisecond, func() { s.applyCPUQuota(w) })
 }
 
 // losePackets holds 5% of the messages of workers for a retransmission timeout of TCP.
@@ -167,15 +174,36 @@ func TestAtMostOneWorkerInSevenOfLargeRingIsOutForSlowness(t *testing.T) {
 func TestWorkerThatIsStoppedForMostOfEachQuotaPeriodIsDrained(t *testing.T) {
 	runScenario(t, []int{3, 16}, func(s *script) time.Duration {
 		faultTarget := s.drawFaultTarget()
-		var throttle func()
-		throttle = func() {
-			s.pauseWorker(faultTarget, 96*time.Millisecond)
-			s.schedule(nil, 101*time.Millisecond, throttle)
-		}
-		throttle()
+		s.applyCPUQuota(faultTarget)
 		elapsed := s.waitForTakeover("a slow worker", 10*time.Second, faultTarget)
 		s.waitWithoutEpoch(time.Minute)
 		s.expectBranch(slowDrainBranch)
 		return elapsed
 	})
+}
+
+func TestStalledWorkerThatHasRejoinedIsDrained(t *testing.T) {
+	runScenario(t, []int{3, 16}, func(s *script) time.Duration {
+		faultTarget := s.drawFaultTarget()
+		resume := s.pause(faultTarget)
+		s.waitUntilSettledWithout(faultTarget)
+		resume()
+		s.applyCPUQuota(faultTarget)
+		s.waitUntil("the worker rejoins", 2*time.Second, func() bool { return s.isMember(faultTarget) })
+		elapsed := s.waitUntil("the worker leaves", 10*time.Second, func() bool { return s.isSettledWithout(faultTarget) })
+		s.waitWithoutEpoch(time.Minute)
+		s.expectBranch(slowDrainBranch)
+		return elapsed
+	})
+}
+
+// Five times the witnesses' delay is over the longest delay that a CPU quota causes.
+func TestKnownIssueNetworkJitterHidesAStalledWorker(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 16)
+	s.addLinkFault(&linkFault{matches: func(*transit) bool { return s.drawChance(0.05) }, effect: effectDelay, minDelay: 30 * time.Millisecond})
+	s.waitWithoutEpoch(15 * time.Second)
+	s.applyCPUQuota(s.workers[1])
+	s.wait(30 * time.Second)
+	knownissue.Check(t, !s.isMember(s.workers[1]), "a worker that is stopped 95% of the time leaves the ring")
 }
