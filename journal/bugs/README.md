@@ -348,6 +348,7 @@ Each was made by a model that had not written the change, and has the bugs that 
 - [`verify` passed workers with a staleness bound of an hour](verify-missed-staleness-bound.md)
 - [Tests were loosened or deleted between 39ab335 and 64f86ac](weakened-tests.md)
 - [Full runs of the checks each failed another test](flaky-checks.md)
+- [Network jitter hides a stalled worker](jitter-hides-a-stalled-worker.md)
 - [The known issues of ring changes and overload, row by row](open-issues-of-ring-changes.md)
 - [A check of the changes for large rings and sustained overload](check-of-faults-and-flaky-tests.md)
 - [Check of the queued disk writes, the loans and the huge-page arena](check-of-queued-writes-and-loans.md)
