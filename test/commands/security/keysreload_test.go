@@ -72,6 +72,8 @@ func TestChangedKeysFileAppliesToOpenConnections(t *testing.T) {
 		applyKeys(testKeys, "sample/data/file", object.ErrNotFound)
 		applyKeys(revoking, "sample/data/file", object.ErrAccessDenied)
 	}
+	// The gateway's last denial can be that of its own key at a worker, while it still has the grant of the next marker.
+	applyKeys(moved, "sample/other/file", object.ErrNotFound)
 
 	applyKeys(testKeys+"strict = true\n", "sample/data/file", object.ErrNotFound)
 	content := ""
