@@ -56,18 +56,29 @@ func TestKnownIssueOutageLeaseOmitsSmallListedDirectory(t *testing.T) {
 	const fileCount = 12
 	reader := clustertest.Dial(t, f.cluster)
 	f.run("policy", "set", f.formatURL("data/"), "--immutable")
-	for index := range fileCount {
-		f.direct.Put(fmt.Sprint("data/", index), fmt.Sprint(index))
-	}
+	var directory string
 	readFiles := func(ctx context.Context) error {
 		for index := range fileCount {
-			if _, err := reader.ReadFile(ctx, f.direct.Path(fmt.Sprint("data/", index))); err != nil {
+			if _, err := reader.ReadFile(ctx, f.direct.Path(fmt.Sprint(directory, index))); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
-	f.cached.List(f.cached.NewListRequest("data/", "/"))
+	// On a busy machine the view can expire before the first lookup. Each file then gets an entry, and the bug does not show.
+	roundCount := 0
+	storetest.WaitUntil(t, "a listing's view answers a lookup", func() bool {
+		roundCount++
+		directory = fmt.Sprintf("data/%d/", roundCount)
+		for index := range fileCount {
+			f.direct.Put(fmt.Sprint(directory, index), fmt.Sprint(index))
+		}
+		startedAt := time.Now()
+		f.cached.List(f.cached.NewListRequest(directory, "/"))
+		_, err := reader.ReadFile(t.Context(), f.direct.Path(directory+"0"))
+		clustertest.RequireNoError(t, err)
+		return time.Since(startedAt) < policyBound/2
+	})
 	clustertest.RequireNoError(t, readFiles(t.Context()))
 
 	f.cluster.Emulator.Pause()
