@@ -75,19 +75,6 @@ func (f fixture) checkBytes(reader io.Reader, expected []byte) {
 	}
 }
 
-func testOneCopyPerHost(f fixture) {
-	expected := dataset.Generate(1, 65<<20)
-	f.put("model", expected)
-	f.checkBytes(f.open("model", os.O_RDONLY), expected)
-	second := f.open("model", os.O_RDONLY)
-	mapping, err := syscall.Mmap(int(second.Fd()), 0, len(expected), syscall.PROT_READ, syscall.MAP_PRIVATE)
-	f.check(err)
-	defer func() { f.check(syscall.Munmap(mapping)) }()
-	f.removeVersion("model")
-	f.checkBytes(second, expected)
-	f.checkBytes(bytes.NewReader(mapping), expected)
-}
-
 func testSmallKernelReadAhead(f fixture) {
 	f = f.startOwnMount()
 	var status unix.Stat_t

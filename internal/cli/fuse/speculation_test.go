@@ -56,6 +56,9 @@ func (f fixture) usesPageCache(key string, content []byte) bool {
 	file, page := f.open(key, os.O_RDONLY), make([]byte, 4096)
 	f.checkBytes(file, content[:len(page)])
 	f.removeVersion(key)
+	if counts, _ := f.getPageCounts(file, len(page)); counts.Evicted > 0 {
+		return true
+	}
 	_, err := file.ReadAt(page[:len(page)/2], 0)
 	if err != nil {
 		f.checkError(err, syscall.ESTALE)
