@@ -71,3 +71,19 @@ By these figures a run takes about 16 minutes. That is an estimate: the new orde
 `TestOnlyTheNewestAndLargestRedundantCopiesOutlastADay` failed a full run, and then 7 of 420 runs. Its proxy took the `Date` before the store had handled the request.
 Across the end of a second, a write's Last-Modified was then later than that `Date`, so the worker could not prove the write as its own and kept its copy. That is the safe answer.
 The proxy now takes the `Date` afterwards, and 400 runs passed. The assertions are unchanged.
+
+## The kernel reclaimed pages with memory free
+
+`TestReadAhead/one-copy-per-host` failed 6 of 109 runs on four loaded cores, with `ESTALE` or `SIGBUS`. **The test was wrong.** It read 65 MiB, removed the version from the store and the cache,
+and expected every page to be still in the page cache. The machine's kernel runs a DAMON scheme that reclaims unmapped file pages, although 86 GB were free.
+In 14 of 15 runs that watched the file with `cachestat`, 2 to 11 of its 16,640 pages were evicted within 5 s. The first guesses, a write to `drop_caches` and a changed fingerprint, were wrong.
+
+The kernel counts an evicted page, but not one that the mount invalidates. So the test now requires that each page is cached or evicted after the second open, and maps all before the removal.
+It still fails without `FOPEN_KEEP_CACHE`. Two tests that rely on a single page, `column-reads` and `TestFilesOutliveTheirNodes`, now accept its eviction too. Neither was seen to fail.
+
+## Two races found by reading
+
+| Test | Race | Fix |
+|---|---|---|
+| `TestKnownIssueOutageLeaseOmitsSmallListedDirectory` | After a stall of 1 s, the listing's view has expired, so the bug does not show and the marker fails. A sleep there failed 3 of 3 runs. | Such a round is repeated in a new directory. Without the listing, the marker still fails. |
+| `TestChangedKeysFileAppliesToOpenConnections` | After the empty file, a gateway's denial can come from a worker. The gateway can then still have the key that is not strict. This was not reproduced. | A step with another grant comes in between. |

@@ -27,6 +27,11 @@ func (f fixture) getPageCounts(file *os.File, length int) (counts unix.Cachestat
 	return counts, true
 }
 
+func (f fixture) isFirstPageEvicted(file *os.File) bool {
+	counts, _ := f.getPageCounts(file, 1)
+	return counts.Evicted > 0
+}
+
 func testOneCopyPerHost(f fixture) {
 	expected := dataset.Generate(1, 65<<20)
 	f.put("model", expected)

@@ -56,7 +56,7 @@ func (f fixture) usesPageCache(key string, content []byte) bool {
 	file, page := f.open(key, os.O_RDONLY), make([]byte, 4096)
 	f.checkBytes(file, content[:len(page)])
 	f.removeVersion(key)
-	if counts, _ := f.getPageCounts(file, len(page)); counts.Evicted > 0 {
+	if f.isFirstPageEvicted(file) {
 		return true
 	}
 	_, err := file.ReadAt(page[:len(page)/2], 0)
