@@ -13,7 +13,7 @@ returned errors, dropped requests or responses, or cut bodies.
 | Before the fix of [a directory's stat](bugs/mount-stat-takes-first-listing.md) | 197 | 3 | 17 s |
 | After it | 199 | 0 | 17 s |
 
-The other jobs, 37 in the second run, ended with an error, nearly all while the store failed. What those left in the store was not checked. No acknowledged write was lost, and no byte was wrong.
+The other jobs, 37 in the second run, ended with an error, nearly all while the store failed. A [later run](bugs/check-of-the-range-cache-and-failed-saves.md#failed-saves-and-copies) checked what such jobs leave in the store. No acknowledged write was lost, and no byte was wrong.
 
 **A wrong lead.** An earlier run once read a checkpoint as empty from the store. The check's forked processes shared one HTTP connection, and that alone gave empty bodies in 7 of 12 tries.
 

@@ -356,6 +356,7 @@ Each was made by a model that had not written the change, and has the bugs that 
 - [Check of the last losses and of the mount's savings](check-of-the-last-losses.md)
 - [Check of the poller, compared listings and withheld pages](check-of-the-poller-and-compared-listings.md)
 - [A quota evicted pins at a join](quota-evicted-pins-at-a-join.md)
+- [Check of the mount's range cache, a directory's stat and failed saves](check-of-the-range-cache-and-failed-saves.md)
 - [Check of the cold start's changes](check-of-the-cold-start.md)
 - [Review of six changed tests](review-of-replaced-tests.md)
 - [Check of 0.1.0's tests, the mount's `mkdir` and admission in a takeover](check-of-compatibility-and-takeover-admission.md)

@@ -10,4 +10,4 @@ its listing: otherwise each would ask the store for as long as the directory is 
 
 **Test.** `TestStatIsNotTheFirstListingOfSubdirectories` failed without the fix.
 
-**Cost.** Whenever a directory's subdirectories have changed, its `stat` takes a LIST for each new one that no client has listed in the last minute. That was not measured.
+**Cost.** Whenever a directory's subdirectories have changed, its `stat` takes a LIST for each new one that no client has listed in the last minute. A first walk of a new tree takes [two to seven times the LISTs](check-of-the-range-cache-and-failed-saves.md#a-directorys-stat).
