@@ -87,3 +87,10 @@ It still fails without `FOPEN_KEEP_CACHE`. Two tests that rely on a single page,
 |---|---|---|
 | `TestKnownIssueOutageLeaseOmitsSmallListedDirectory` | After a stall of 1 s, the listing's view has expired, so the bug does not show and the marker fails. A sleep there failed 3 of 3 runs. | Such a round is repeated in a new directory. Without the listing, the marker still fails. |
 | `TestChangedKeysFileAppliesToOpenConnections` | After the empty file, a gateway's denial can come from a worker. The gateway can then still have the key that is not strict. This was not reproduced. | A step with another grant comes in between. |
+
+## A hot listing was fresher than its test expected
+
+`TestStrictReads/Commands` expects that `ls` without `--strict` still shows the old version. It failed in a full run, and alone in 5 of 30 runs of 28dbbd8.
+The first guesses were a new rule for first listings, and the names that the earlier strict reads had made dirty. Neither held: the old code failed too, and so did another order.
+The setup listed the directory 40 times, mostly within a second, which can make it hot. A hot listing moves to its page's owner with a new LIST, and every failure had the event `hot_listing_moved`.
+The setup now has three files and 12 listings, with the same assertions. It passed 60 of 60 runs.
