@@ -93,4 +93,7 @@ It still fails without `FOPEN_KEEP_CACHE`. Two tests that rely on a single page,
 `TestStrictReads/Commands` expects that `ls` without `--strict` still shows the old version. It failed in a full run, and alone in 5 of 30 runs of 28dbbd8.
 The first guesses were a new rule for first listings, and the names that the earlier strict reads had made dirty. Neither held: the old code failed too, and so did another order.
 The setup listed the directory 40 times, mostly within a second, which can make it hot. A hot listing moves to its page's owner with a new LIST, and every failure had the event `hot_listing_moved`.
-The setup now has three files and 12 listings, with the same assertions. It passed 60 of 60 runs.
+With three files and 12 listings, it passed 60 of 60 runs.
+
+Other cases have the same setup, `addCachedFiles`, and expect a file to be still cached. On four loaded cores, `TestHealthyCluster/Outdated` failed 3 of 25 runs, and `TestStrictReads/StoreOutage` 1 of 50.
+So that setup now lists once through each interface, and checks all ten files in that listing. The first test then passed 70 of 70 runs. Those failures were not traced to the move.

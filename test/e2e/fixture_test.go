@@ -134,8 +134,14 @@ func (f *fixture) addDataset(format string, arguments ...any) *dataset.Dataset {
 func (f *fixture) addCachedFiles() *dataset.Dataset {
 	f.T.Helper()
 	d := f.addDataset("prefix=d/,count=10,size=100")
+	etags := map[string]object.ETag{}
 	for index := range d.Count {
-		f.expectVersion(d.Key(index), d.Fingerprint(index).ETag)
+		etags[d.Key(index)] = d.Fingerprint(index).ETag
+	}
+	// A listing for each file could make the directory hot. Its view would then move, and the files read so far be uncached.
+	f.expectListedVersions("d/", etags)
+	for _, key := range getKeys(d) {
+		f.expectReadVersion(key, etags[key])
 	}
 	return d
 }
@@ -179,16 +185,36 @@ func (f *fixture) stat(key string) object.Fingerprint {
 // HEAD or a GET could repair a stale entry.
 func (f *fixture) expectVersion(key string, etag object.ETag) {
 	f.T.Helper()
-	expect := func(description string, actual object.ETag) {
-		f.T.Helper()
-		if actual != etag {
-			f.T.Fatalf("%s returns ETag %q for %q, expected %q", description, actual, key, etag)
+	directory, _ := path.Split(key)
+	f.expectListedVersions(directory, map[string]object.ETag{key: etag})
+	f.expectReadVersion(key, etag)
+}
+
+func (f *fixture) expectETag(description, key string, actual, expected object.ETag) {
+	f.T.Helper()
+	if actual != expected {
+		f.T.Fatalf("%s returns ETag %q for %q, expected %q", description, actual, key, expected)
+	}
+}
+
+// expectListedVersions lists directory and the whole bucket once through every interface.
+func (f *fixture) expectListedVersions(directory string, etags map[string]object.ETag) {
+	f.T.Helper()
+	for _, cache := range f.caches {
+		entries, allEntries := cache.List(cache.NewListRequest(directory, "/")), cache.List(cache.NewListRequest("", ""))
+		for key, etag := range etags {
+			f.expectETag(cache.Name+" LIST", key, findETag(entries, key), etag)
+			f.expectETag(cache.Name+" recursive LIST", key, findETag(allEntries, key), etag)
 		}
 	}
-	directory, _ := path.Split(key)
-	for _, cache := range f.caches {
-		expect(cache.Name+" LIST", findETag(cache.List(cache.NewListRequest(directory, "/")), key))
-		expect(cache.Name+" recursive LIST", findETag(cache.List(cache.NewListRequest("", "")), key))
+}
+
+// expectReadVersion is expectVersion without the listings.
+func (f *fixture) expectReadVersion(key string, etag object.ETag) {
+	f.T.Helper()
+	expect := func(description string, actual object.ETag) {
+		f.T.Helper()
+		f.expectETag(description, key, actual, etag)
 	}
 	expect("native stat", f.stat(key).ETag)
 	if etag == absent {

@@ -232,12 +232,8 @@ func checkStrictGoClient(f *fixture) {
 	}
 }
 
-// checkStrictCommands caches three files, because the listings of addCachedFiles make the directory hot, which lists it again.
 func checkStrictCommands(f *fixture) {
-	d := f.addDataset("prefix=d/,count=3,size=100")
-	for index := range d.Count {
-		f.expectVersion(d.Key(index), d.Fingerprint(index).ETag)
-	}
+	f.addCachedFiles()
 	location := "s3://" + string(f.store.Path("d/"))
 	for index, command := range []string{"cat", "stat", "ls"} {
 		key := fmt.Sprint(index)
