@@ -242,7 +242,7 @@ Each was made by a model that had not written the change, and has the bugs that 
 - [A listing beside an open new file made old files undeletable on the mount](mount-listing-beside-new-file.md)
 - [One lost reply stopped an appender on the mount for good](mount-lost-reply-blocks-appender.md)
 - [The mount misjudged uploads with an unknown outcome](mount-misjudges-unknown-upload.md)
-- [Two files on the mount share an inode number (open)](mount-files-share-inode-number.md)
+- [Two files on the mount shared an inode number](mount-files-share-inode-number.md)
 - [mkdir of one name succeeded on two mounts](mount-mkdir-not-exclusive.md)
 - [A move out of the mount deleted a direct write that it had not copied](mount-move-deletes-missed-write.md)
 - [The mount's nodes kept outdated paths and flags](mount-nodes-keep-old-paths.md)

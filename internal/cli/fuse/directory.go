@@ -77,7 +77,7 @@ func (f *fileSystem) listEntries(ctx context.Context, directory object.Path) ite
 		yieldName := func(name string, version object.Fingerprint) bool {
 			entry := gofuse.DirEntry{
 				Name: strings.TrimSuffix(name, "/"), Mode: syscall.S_IFREG,
-				Ino: computeInodeNumber(directory+object.Path(name), version),
+				Ino: f.nodes.getInodeNumber(nodeKey{directory + object.Path(name), version}),
 			}
 			if entry.Name != name {
 				entry.Mode = syscall.S_IFDIR

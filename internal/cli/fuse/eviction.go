@@ -13,10 +13,14 @@ const defaultMaxClosedFileCount = 1 << 16
 // The top bit keeps these IDs apart from the sequential ones. If two versions share an ID, their generations differ, and the
 // kernel replaces the inode.
 func (t *nodeTable) deriveIDLocked(key nodeKey) (id uint64, generation uint32) {
-	for id = maphash.Comparable(t.seeds[0], key) | 1<<63; t.byID[id] != nil; {
+	for id = t.computeFirstID(key); t.byID[id] != nil; {
 		id = (id + 1) | 1<<63
 	}
 	return id, uint32(maphash.Comparable(t.seeds[1], key))
+}
+
+func (t *nodeTable) computeFirstID(key nodeKey) uint64 {
+	return maphash.Comparable(t.seeds[0], key) | 1<<63
 }
 
 // recordUseLocked makes the file n the last to be evicted.

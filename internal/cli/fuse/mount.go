@@ -55,7 +55,8 @@ func Serve(ctx context.Context, config Config, onMounted func()) (err error) {
 	if err := prepareMountPoint(config.MountPoint); err != nil {
 		return err
 	}
-	paths, nodes := &pathTable{byPath: map[object.Path]*openPath{}}, newNodeTable(config.Prefix, config.SpoolDirectory, config.Logger)
+	nodes := newNodeTable(config.Prefix, config.SpoolDirectory, config.Logger)
+	paths := &pathTable{nodes: nodes, byPath: map[object.Path]*openPath{}}
 	f := &fileSystem{
 		RawFileSystem:  gofuse.NewDefaultRawFileSystem(),
 		Config:         config,

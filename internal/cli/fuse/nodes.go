@@ -34,6 +34,8 @@ type node struct {
 	kind       nodeKind
 	version    object.Fingerprint // of a versionNode
 	file       *sharedFile        // of a sharedNode
+	// inodeNumber is set for a versionNode.
+	inodeNumber uint64
 	// lookupStartedAt is the start of the last lookup that has found the version of a versionNode, or the base of a
 	// sharedNode, in Unix nanoseconds.
 	lookupStartedAt atomic.Int64
@@ -122,6 +124,7 @@ func (t *nodeTable) reference(key nodeKey) *node {
 		if key.version.Exists() {
 			n.kind = versionNode
 			n.id, n.generation = t.deriveIDLocked(key)
+			n.inodeNumber = t.deriveInodeNumber(key, n.id)
 		} else {
 			n.markUsed()
 			t.addResidentLocked(n)
@@ -191,6 +194,12 @@ func (t *nodeTable) unlink(key nodeKey) {
 	if n := t.findLocked(key); n != nil {
 		t.unlinkLocked(n)
 	}
+}
+
+func (t *nodeTable) unlinkNode(n *node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.unlinkLocked(n)
 }
 
 func (t *nodeTable) unlinkDirectory(path object.Path) { t.unlink(nodeKey{path: path}) }

@@ -18,8 +18,8 @@ import (
 // handle is one open of a file. Duplicated and inherited descriptors share it.
 type handle struct {
 	path *openPath
-	// node is pinned until the RELEASE.
-	node *node
+	// node is pinned until the RELEASE, as is the origin of a shared file, if it has one.
+	node, origin *node
 	// A handle has either a reader of one stored version or the shared file.
 	reader *reader
 	file   *sharedFile
@@ -163,8 +163,11 @@ func (f *fileSystem) reopenForReading(s *sharedFile, key reservationKey, out *go
 
 // openSharedLocked adds a handle, which takes over the caller's reference to s.owner.
 func (f *fileSystem) openSharedLocked(s *sharedFile, pid, flags uint32, isWriter bool, out *gofuse.OpenOut) *handle {
-	h := &handle{path: s.owner, node: &s.node, file: s, isWriter: isWriter}
+	h := &handle{path: s.owner, node: &s.node, origin: s.origin, file: s, isWriter: isWriter}
 	f.nodes.pin(h.node)
+	if h.origin != nil {
+		f.nodes.pin(h.origin)
+	}
 	if isWriter {
 		h.description = openDescription{
 			opener: f.processes.find(pid), openedAt: clock.Now(),

@@ -13,6 +13,7 @@ import (
 // openPath is what all opens of one path share. It follows a rename, and outlives an unlink.
 type openPath struct {
 	id    uint64
+	nodes *nodeTable
 	locks lockTable
 	// visible is the file that lookups return, or nil. It lets them proceed during an upload.
 	visible atomic.Pointer[visibleFile]
@@ -79,6 +80,7 @@ type visibleFile struct {
 
 // unlock publishes the state of the file to lookups, and unlocks p.mu.
 func (p *openPath) unlock() {
+	p.unlinkOriginsLocked()
 	var visible *visibleFile
 	if p.file != nil && p.file.isVisible() {
 		visible = &visibleFile{p.file, p.file.base.ETag, p.file.needsExactBase(), p.file.pages.isMapped()}
@@ -89,6 +91,7 @@ func (p *openPath) unlock() {
 
 // pathTable holds the paths that are open or being changed.
 type pathTable struct {
+	nodes  *nodeTable
 	mu     sync.RWMutex
 	lastID uint64
 	byPath map[object.Path]*openPath
@@ -101,7 +104,7 @@ func (t *pathTable) acquire(path object.Path) *openPath {
 	p := t.byPath[path]
 	if p == nil {
 		t.lastID++
-		p = &openPath{id: t.lastID, path: path}
+		p = &openPath{id: t.lastID, nodes: t.nodes, path: path}
 		t.byPath[path] = p
 	}
 	p.referenceCount++

@@ -23,6 +23,9 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *gofuse.ReleaseIn) {
 		h.path.locks.removeFunc(func(lock fileLock) bool { return lock.handle == h })
 		f.paths.release(h.path)
 		f.nodes.unpin(h.node)
+		if h.origin != nil {
+			f.nodes.unpin(h.origin)
+		}
 		f.handles.remove(id)
 	}
 	if h.reader != nil {

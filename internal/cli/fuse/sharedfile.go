@@ -22,6 +22,10 @@ type sharedFile struct {
 	// isImmutable is set from a creation under an immutable rule until the file has no handle.
 	isImmutable atomic.Bool
 
+	// origin is the node of the version whose inode number the file has, or nil. The file's handles pin it, so that no
+	// other node gets that number. originKey is its key, or zero once unlinkOriginsLocked has unlinked it.
+	origin    *node
+	originKey nodeKey
 	// base is the version that the file was opened on, or has stored last. It is absent for a new file.
 	base object.Fingerprint
 	// hasExactBase is false while the Last-Modified of base is an estimate, as after an upload or a rename.
@@ -128,17 +132,37 @@ func (p *openPath) getCurrentFileLocked(version object.Fingerprint) *sharedFile 
 	}
 	if len(p.file.handles) == 0 {
 		p.file.revert()
-		// Programs compare the inode numbers of a path and a descriptor to detect that a file was replaced.
-		// The mount tells the descriptors of an outdated file by its number.
-		hasSameNumber := func(s *sharedFile) bool {
-			return len(s.handles) > 0 && s.inodeNumber.Load() == computeInodeNumber(p.path, version)
-		}
-		if !version.Exists() || slices.ContainsFunc(p.outdatedFiles, hasSameNumber) {
-			version.LastModified = time.Now().UnixNano()
-		}
-		p.file.inodeNumber.Store(computeInodeNumber(p.path, version))
+		p.assignInodeNumberLocked(version)
 	}
 	return p.file
+}
+
+// assignInodeNumberLocked gives the current file the number of version, because programs compare the numbers of a path and a
+// descriptor to detect that a file was replaced. If an outdated file has it, or version is absent, the file gets a new one.
+func (p *openPath) assignInodeNumberLocked(version object.Fingerprint) {
+	if key := (nodeKey{p.path, version}); version.Exists() {
+		origin := p.nodes.reference(key)
+		hasSameNumber := func(s *sharedFile) bool { return len(s.handles) > 0 && s.inodeNumber.Load() == origin.inodeNumber }
+		if !slices.ContainsFunc(p.outdatedFiles, hasSameNumber) {
+			p.file.origin, p.file.originKey = origin, key
+			p.file.inodeNumber.Store(origin.inodeNumber)
+			return
+		}
+	}
+	version.LastModified = time.Now().UnixNano()
+	p.file.origin, p.file.originKey = nil, nodeKey{}
+	p.file.inodeNumber.Store(computeInodeNumber(p.path, version))
+}
+
+// unlinkOriginsLocked unlinks the origin of each file whose path or stored content has changed. A later file with the
+// origin's path and fingerprint then gets another node, and thus another inode number.
+func (p *openPath) unlinkOriginsLocked() {
+	for _, s := range p.listFilesLocked() {
+		if key := s.originKey; key.version.Exists() && (key.path != p.path || key.version.ETag != s.base.ETag) {
+			p.nodes.unlinkNode(s.origin)
+			s.originKey = nodeKey{}
+		}
+	}
 }
 
 // revert makes the content that of base.

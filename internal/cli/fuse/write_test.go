@@ -114,7 +114,6 @@ func TestKnownIssuesOfMount(t *testing.T) {
 	f.runInDirectory("refused-mapping-after-close", testRefusedMappingAfterClose)
 	f.runInDirectory("rotation-across-sampling-limit", testRotationAcrossSamplingLimit)
 	f.runInDirectory("deletion-before-first-stat", testDeletionBeforeFirstStat)
-	f.runInDirectory("inode-number-after-rotation", testInodeNumberAfterRotation)
 	f.runInDirectory("mkdir-after-unanswered-lookup", testMkdirAfterUnansweredLookup)
 }
 
