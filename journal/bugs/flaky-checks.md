@@ -97,3 +97,8 @@ With three files and 12 listings, it passed 60 of 60 runs.
 
 Other cases have the same setup, `addCachedFiles`, and expect a file to be still cached. On four loaded cores, `TestHealthyCluster/Outdated` failed 3 of 25 runs, and `TestStrictReads/StoreOutage` 1 of 50.
 So that setup now lists once through each interface, and checks all ten files in that listing. The first test then passed 70 of 70 runs. Those failures were not traced to the move.
+
+## A read after a zone's preload used the store once
+
+`TestZoneLocalReads/preload,_status_and_evict` took 11 of 76 MB from the store in one run, with 12 cluster slots on four cores. The ring did not change. It then passed 30 runs with eight slots.
+A detour around a slow owner is the likely cause, but was not traced. The test is unchanged.
