@@ -66,5 +66,13 @@ and refusals of what cannot be made safe. A model that had not written the chang
 | `stress/new_store_connections_refused` | It gives one worker another store URL, which is now refused. That is as safe, since a worker outside the ring serves nothing. With `--store-name`, it holds. |
 | `restore/minio_listing_truncated` | One worker exited, because MinIO answered a request of its probe with `AccessDenied`. The script held in a second run, and 42 starts of each release on MinIO showed no denial, so the cause is unknown. The probe now repeats a denied check once. |
 
+At `ce83fa75`, 110 held: all 119 ran once, four at a time on two to four shared cores. `leads/s3fs_move_truncates` and `operator/upgrade_keeps_incomplete_headers` held once they had
+s3fs and the old binary. The three of the starved PUT and the four refusals were as before. No script showed a loss or a wrong answer. Two that hold at e32fee3 on the same cores did not:
+
+| Script | Result |
+|---|---|
+| `stress/new_store_connections_refused`, with `--store-name` | Reads failed: [HEADs cannot use the connections of GETs](bugs/worker-without-store-connections.md#it-returned-for-heads-and-lists-open). |
+| `operator/listing_evicts_pinned_blocks` | Its `pin` of 70,000 files was refused for 6,750 and 6,868 in two runs on two cores. By reading, the disk tier's entry limit follows what the heap leaves of the worker's 64 MiB; which change lowered it was not traced. With 55,000 files, no pinned block is evicted. |
+
 One test of this release became looser when large directories got ordered times: such a directory must be under five minutes old, instead of newer than a file that was just created.
 A second model accepted that, since a time that keeps an order cannot also be the present. A cleanup by an age under five minutes can therefore take such a directory for old.

@@ -18,3 +18,21 @@ kept idle connections also contribute to that.
 
 **Cost.** While a worker lacks connections, it opens up to five per second, and each witness about half as many. One whose open connections
 still answer stays in the ring, with only those.
+
+## It returned for HEADs and LISTs (open)
+
+The tester's script closes the listener between one of three workers and the store, under 32 closed-loop readers of cold objects. The open connections keep working. It ran on two shared cores.
+
+| Build | Failed reads in 50 s, in each run |
+|---|---|
+| `e32fee3` | 0 |
+| `28dbbd8` | 29 |
+| `ce83fa75` | 29 and 27 |
+| `ce83fa75`, with every request of `listTransport` passed to its `template` | 0 and 0 |
+
+After about 30 s, that worker's HEADs began to fail with 503, each after 15 s. It stayed in the ring, and the readers fell from 1,350 to about 200 reads a second.
+
+**Cause.** Since `f3c5eb75`, HEADs and LISTs have their own pool of connections. Once that is empty, they only dial, and never take an idle connection of the GETs. By reading, the answered GETs
+keep `LacksConnections` false, so the worker does not drain.
+
+**Not tried.** `listTransport` could pass a request to its `template` when the dial fails. `TestKnownIssueHeadIgnoresIdleConnectionOfGets` is marked as expected to fail, and its promise holds with one pool.
