@@ -36,3 +36,5 @@ After about 30 s, that worker's HEADs began to fail with 503, each after 15 s. I
 keep `LacksConnections` false, so the worker does not drain.
 
 **Not tried.** `listTransport` could pass a request to its `template` when the dial fails. `TestKnownIssueHeadIgnoresIdleConnectionOfGets` is marked as expected to fail, and its promise holds with one pool.
+By reading, that is not enough. After a dial that times out, the template would dial again, so failures would come further apart than `connectionFailureRetention` assumes, and `LacksConnections` could lapse between them.
+One pool is the rule that holds, and gives up the [gain of the second](../cost-of-an-operation.md). The bug was found after the final measurements, so neither was changed.
