@@ -200,3 +200,27 @@ func TestKnownIssueUnreportedWriteCountsAsDirect(t *testing.T) {
 	nativetest.Check(t, err)
 	knownissue.Check(t, admitDelete(t, c.healthy) == nil, "a write through the cache causes no refusal, even if its report to the owner fails")
 }
+
+func TestKnownIssueWriteBeforeARingChangeCountsAsDirect(t *testing.T) {
+	c := startBrokenLinkCluster(t)
+	guard, now := readguard.New(c.healthy, readguard.NewOwner(c.healthy, c.ranked[2], guardMemoryLimit), guardMemoryLimit), time.Now()
+	request := readguard.Request{Path: guardedPath, ConnectedAt: now, ReceivedAt: now, Now: now}
+	replaced, err := c.Store.Head(t.Context(), guardedPath)
+	nativetest.Check(t, err)
+	nativetest.Check(t, guard.Admit(t.Context(), &request, &readguard.Response{Kind: readguard.Head, Version: replaced.Fingerprint, Attributes: replaced.Attributes}))
+	_, err = c.healthy.Put(t.Context(), guardedPath, newBody([]byte("written")), object.PutOptions{Confirmer: object.LocalCaller})
+	nativetest.Check(t, err)
+	if _, err := guard.AdmitDelete(t.Context(), &request); err != nil {
+		t.Fatalf("AdmitDelete before the ring change returned %v, expected success", err)
+	}
+
+	document, newOwner := c.Ring().Document, c.ranked[2].Member
+	newOwner.Address = c.ranked[2].Proxy.Upstream
+	document.Epoch, document.Members = document.Epoch+1, []ring.Member{newOwner}
+	c.SetRing(document)
+	c.healthy.SetRing(ring.New(document))
+	if _, err = guard.AdmitDelete(t.Context(), &request); !errors.Is(err, readguard.ErrObjectChanged) {
+		nativetest.Check(t, err)
+	}
+	knownissue.Check(t, err == nil, "a write through the cache causes no refusal after its path's owner has changed")
+}
