@@ -25,12 +25,14 @@ The audit had no disk fault, no zone and no streamed write above 8 MiB. It injec
 | A zone copies from another, and keeps what it reads | **The store's bytes, and `status --zone`** | All |
 | A prefetch or preload fetches the file | **The store's bytes during the next read** | Go, CLI, Python |
 | A host's readers share a copy | **The workers' bytes during four concurrent reads** | Gateway, mount |
+| A rolling restart fails no request | No read, listing or write fails during one termination or drain. During overlapping ones, no read fails. | Go, Python; the reads also on the gateway, CLI and mount |
 | What a fault costs | No read fails where the table says so, **also at the S3 endpoints of other workers. Reads of unchanged files take at most 3 s over the stated delay.** | All |
 
 The four checks of bytes use counters of the whole cluster, so they run without load: before the first fault and after the last.
 
 **The audit does not check** outage leases, pins, quotas, erasure by `evict`, the trash's expiry and its reasons `missed`, `misordered` and `replaced`, a lost ring document,
 clock steps, a duplicate worker ID, a failing `--data-dir`, overlapping writes of one key, client conditions, paging by `start-after`, TLS or grants.
+Nor does it check reads by `versionId`, the revocation of keys, the mount's locks, renames and inode numbers, Python's transactions, or the brief's figures of scale.
 It has no limit on delays while the store fails or every worker restarts. `verify`, the fault suite and the package tests are the only checks of those.
 
 ## The scenario
@@ -55,7 +57,7 @@ Each row is one mutated build and one run. The unit tests also have a doctored r
 | Disk reads ignore checksums, and wait 60 s; `Abort` commits; programs ignore `--strict` | 31 of P4 and P5, from both causes; 2 fault cost; 82 strict read, on the CLI, Python and the mount |
 | The mount keeps no copy; a restore ignores its ID; programs get no zone | 16 trash, from both causes and on all three interfaces; 8 zone copy |
 
-## Findings
+## Findings of the first pass
 
 1. **A mount's first listing of a new directory ended after 16 files,** which broke P6. It had been found minutes earlier with real clients, and the audit had missed it
    because its new directories had one file. The new check reported 384 and 399 omissions in two runs before the fix, and none after it.
@@ -73,7 +75,7 @@ Each row is one mutated build and one run. The unit tests also have a doctored r
 Two mistakes were the audit's own. Its first run stalled for a minute after every worker was killed, and two cached writes then missed. The proxies searched
 the process's children for each connection, beside many waiting commands; without that search, neither recurred. And hung lookups kept every write from reaching a hung disk, which the check of coverage reported.
 
-## Results
+## Results of the first pass
 
 Each run had four cores of a shared machine, at load averages of 18 to 120. An observation is one key in one answer.
 
@@ -106,6 +108,76 @@ In `hardware`, the slowest read of an unchanged file took these times, over its 
 | One crash | About 1 | 0.40 to 0.92 |
 | A killed zone | Over 1 | 0.78 to 1.29 |
 | A partitioned worker | About 2 | 0.40 to 1.94 |
-| An isolated zone | About 2 | 1.90 to 2.39 |
+| An isolated zone | About 2; the check allows the 12 s of recent removals | 1.90 to 2.39 |
 
-After the kill of every worker, which restart 2 s later, the Go client's reads took up to 17 to 22 s in the three runs without the stall. The manual states about 12 s.
+After the kill of every worker, which restart 2 s later, the Go client's reads took up to 17 to 22 s in the three runs without the stall. The manual stated about 12 s.
+
+## The second pass
+
+Another model, which wrote neither the product nor the audit, ran each scenario once on the frozen de322fb, three at a time on four cores each, at load averages of 70 to 530.
+Two of the cores of `rolling`, `takeover`, `prefixes` and `overlap` also ran mutated simulators at the lowest priority. **No run found a loss or a wrong answer. Three of twelve failed other checks.**
+
+| Scenario | Observations | Writes applied / rejected / unknown | Violations |
+|---|---|---|---|
+| `general` | 2,420,452 | 46,959 / 1,553 / 67 | 0 |
+| `general -all-interfaces -strict -rules -partitions` | 1,758,865 | 26,061 / 4,597 / 107 | 0 |
+| `hardware` | 2,295,537 | 21,226 / 342 / 147 | 0 |
+| `hardware -rules` | 2,336,740 | 19,075 / 2,646 / 164 | 0 |
+| `pipelines` | 814,534 | 87,351 / 239 / 14,877 | 0 |
+| `ordered` | 577,119 | 195,326 / 1,432 / 56 | 0 |
+| `prefixes` | 1,446,528 | 132,760 / 467 / 12 | 0 |
+| `overlap -workers 5` | 5,004,284 | 24,711 / 662 / 49 | 0 |
+| `rolling` | 1,417,254 | 62,446 / 2,365 / 25 | 0 |
+| `rolling -strict -all-interfaces -workers 5` | 1,789,599 | 59,671 / 1,730 / 75 | **3,101 of availability** |
+| `overload` | 1,626,472 | 139,924 / 156,863 / 18,885 | **1,926 of availability** |
+| `takeover` | 9,789,454 | 29,722 / 405 / 412 | **1 of the read guard** |
+
+One later fix, 9b2480b, changed only the mount. Two scenarios with mounts ran again on e481b0f, which has the final product code:
+
+| Scenario | Observations | Writes applied / rejected / unknown | Violations |
+|---|---|---|---|
+| `general -all-interfaces -strict -rules -partitions` | 2,053,036 | 33,521 / 2,366 / 135 | 0 |
+| `hardware` | 2,659,640 | 23,233 / 340 / 165 | 0 |
+
+### The three failures
+
+None is fixed.
+
+1. **Reads got `SlowDown` while workers were killed in turn,** and `EIO` on the mount, although the manual says that none fails. Restarts took 7 s on the saturated cores, so two of five workers
+   were often down together. The workers counted 3,027 refusals by admission, and removed no healthy member. Many refused reads were under 1 s old, and admission refuses those only after its queue has overflowed:
+   that takes 1,024 calls with the audit's 256 MiB, and starts 8 s of refusals on arrival. The first pass's six reads failed while all five workers were draining.
+   **That b9afa73 causes it is unproven.** It [lets a takeover fill that queue](bugs/check-of-compatibility-and-takeover-admission.md), but three runs with it and three without it all passed, with no refusal.
+   Their slowest read during the kills took 1.4 to 2.7 s, against 10.2 s in the failed run. They do not cancel the failure.
+2. **`overload` had requests refused before its first fault,** on four cores. The known issues list that for eight cores or fewer. The first pass did not show it.
+3. **One delete got 412, although the client had read the current version at that endpoint** 59 s earlier. Nothing was deleted. That read came 2 s after the endpoint's worker had rejoined from a pause,
+   and two other workers restarted before the delete. Another worker may have kept an older record of the client, but the logs cannot show it. It has no test.
+
+### Two corrections of the manual
+
+- **The restart of every worker.** Both figures were right, from different starting points. In three runs, the first worker was running 4 s after the kill, 2 s of which are the supervisor's delay. The workers were ready 11 to 13 s after that,
+  mostly spent waiting for the old store leases. The slowest Go read took 16.1, 19.0 and 19.7 s, so it ended up to 5 s later, probably because all clients met cold caches on four cores. The manual now names the starting point and that addition.
+- **Finding 4.** A worker's log of writes stays in its memory, and only the endpoint and the path's present owner are asked. After a ring change, a write through the cache therefore counts as direct.
+  `TestKnownIssueWriteBeforeARingChangeCountsAsDirect` shows it.
+
+### Second readings
+
+| Change | Verdict |
+|---|---|
+| 705b0eb, two fixes of first listings | No defect found. It only sends more slices to the store, and each response advances the page. A throwaway script made 1,500 seeded sequences of four listings, with tokens or `start-after`, both delimiters and seven page sizes. All ended, and those that followed no poll were complete. Without the commit, 642 sequences failed. The cost: a `start-after` page of new files can now need the store. |
+| 6c5f239, the trash's probe | It changes only a log message. A probe that failed transiently is still not repeated. |
+| df33e49, the audit's short timeouts | As strict. It excuses only a client-side deadline error on a request with a 250 ms timeout. Errors from a server still count, and every answer is checked. |
+| 761b807, writes reach a hung disk | The checks are unchanged, and hung writes are now covered. **But the fault is narrower:** lookups no longer hang, so a `stat` or `unlink` that blocks reads would go unnoticed. The last run with hung lookups, on c11c193, had no violation, and the disk tier has not changed since. |
+
+### Other checks of the final code
+
+Their authors reported these. Each ran once, with unchanged limits.
+
+| Check | Commit | Result |
+|---|---|---|
+| 100,000 simulator seeds | 6d6836e | No failure in 61.1 million checked replies. An earlier sweep on 28dbbd8 had [failed one seed](bugs/late-answer-reported-a-reversed-change.md). |
+| Mutations, with 1,500 seeds and the scripts | ce83fa7 | All 340 caught, 46 of them only by a script |
+| `TestLongRun -long 15m` | de322fb | Passed: 85 faults, 5,430,340 requests, no violation. The slowest reads took 1.61 s of 2 in a crash, and 2.54 s of 3 in a pause or partition. |
+| `TestHotKeys -hot 3m` | de322fb | Passed: 25 faults, 299,080 requests, no violation. Of 1.28 million hot reads, 4 failed, which the test allows. |
+| `TestUpgrade` from e32fee3 | ce83fa7, e481b0f | Passed on both |
+| The mount's differential test, 20 seeds | ce83fa7 | **1 of 240 failed, with [a wrong answer](bugs/mount-files-share-inode-number.md) that this audit cannot see.** After the fix in 9b2480b, all passed. |
+| 119 reproductions of earlier bugs | ce83fa7 | No loss or wrong answer, but [two regressions](data-safety-outcomes.md) |
