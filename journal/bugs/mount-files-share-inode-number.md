@@ -31,3 +31,8 @@ the hash of its path, so a removed directory that is open shares it with its suc
 
 **Test.** `TestNewFileAndOpenFileHaveDistinctInodeNumbers` has seven cases: readers and writers whose file is renamed or unlinked, and writers whose file is replaced, stored, or stored and
 renamed. All seven fail without the fix. With it, the first and last effects above occur in 0 of 10 tries, and `cmp` exits with 1. The differential test is unchanged.
+
+**Check**, at `78fe0361`, by a model that had not written the fix. The audit passed once each with `-all-interfaces -strict -rules -partitions` and `-scenario hardware`, as did tar, `cp -a`,
+rsync, git and SQLite on a mount; 56,615 cycles of open, write, rename and unlink, with one worker killed and one paused, gave no shared number (6,702 of 7,411 before the fix) and no wrong bytes,
+and resident memory leveled off near 195 MB. Two effects occur with and without the fix: in up to 0.2% of the cycles, a `stat` just after a new file's `close` still reports the open file's
+number and time, and `tail -F` misses the lines of a writer that keeps the log open until after its rotation.
