@@ -13,6 +13,9 @@ import urllib.request
 import uuid
 
 import boto3
+import pytest
+
+import ringcache
 
 BINARY = str(importlib.resources.files("ringcache") / "bin" / "ringcache")
 UNLIMITED_STORE = ["--store-latency=0", "--store-list-latency=0", "--store-bandwidth=0", "--store-request-rate=0"]
@@ -114,3 +117,11 @@ def run_cluster(data_directory, *flags):
             yield cluster
         finally:
             process.terminate()
+
+
+@contextlib.contextmanager
+def expect_denial(*, is_partial):
+    """Expect the error of a denied write in a call on several files, with `is_partial` after it has stored one."""
+    with pytest.raises(ringcache.InternalError if is_partial else PermissionError) as raised:
+        yield
+    assert not is_partial or isinstance(raised.value.__cause__, PermissionError)

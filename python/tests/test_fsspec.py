@@ -11,7 +11,7 @@ import pyarrow.parquet
 import pytest
 import torch
 from fsspec.tests import abstract
-from local_cluster import wait_until
+from local_cluster import expect_denial, wait_until
 
 import ringcache
 
@@ -326,7 +326,7 @@ def test_put_stores_unpadded_markers_in_numeric_order(cluster, file_system, dire
     (tmp_path / "metadata").mkdir()
     for name in names:
         (tmp_path / name).touch()
-    with cluster.deny_requests("PutObject", f"{directory}/{names[1]}"), pytest.raises(PermissionError):
+    with cluster.deny_requests("PutObject", f"{directory}/{names[1]}"), expect_denial(is_partial=True):
         file_system.put(f"{tmp_path}/", directory + "/", recursive=True)
     assert file_system.find(directory) == [f"{directory}/{names[0]}"]
 

@@ -2,13 +2,14 @@
 
 import fsspec
 import pytest
+from local_cluster import expect_denial
 
 
 @pytest.mark.parametrize("versions", [("1", "2", "10"), ("08", "09", "0a")])
 def test_put_stores_markers_in_order(cluster, file_system, directory, tmp_path, versions):
     for name in ["part", *(f"{version}.done" for version in versions)]:
         (tmp_path / name).touch()
-    with cluster.deny_requests("PutObject", f"{directory}/{versions[1]}.done"), pytest.raises(PermissionError):
+    with cluster.deny_requests("PutObject", f"{directory}/{versions[1]}.done"), expect_denial(is_partial=True):
         file_system.put(f"{tmp_path}/", directory + "/", recursive=True)
     assert file_system.find(directory) == [f"{directory}/{versions[0]}.done", f"{directory}/part"]
 
@@ -24,7 +25,7 @@ def test_put_orders_hexadecimal_markers_beside_a_longer_name(cluster, file_syste
 def test_put_of_two_lists_keeps_the_order_of_its_markers(cluster, file_system, directory, tmp_path):
     (source := tmp_path / "source").touch()
     destinations = [f"{directory}/{name}" for name in ("2.done", "1.done", "part")]
-    with cluster.deny_requests("PutObject", directory + "/1.done"), pytest.raises(PermissionError):
+    with cluster.deny_requests("PutObject", directory + "/1.done"), expect_denial(is_partial=True):
         file_system.put([str(source)] * 3, destinations)
     assert file_system.find(directory) == [directory + "/2.done", directory + "/part"]
 
@@ -38,7 +39,7 @@ def test_open_files_stores_a_marker_last(cluster, file_system, directory, chain,
     members = [fsspec.core.OpenFile(target, prefix + name, mode) for name in ("_DONE", "part")]
     open_files = fsspec.core.OpenFiles(members, mode=mode, fs=target)
     denial = cluster.deny_requests("PutObject", f"{directory}/{denied_name}")
-    with denial, pytest.raises(PermissionError), open_files as files:
+    with denial, expect_denial(is_partial=bool(expected)), open_files as files:
         files[1].write("part")
     assert list(map(file_system.cat_file, file_system.find(directory))) == expected
     assert open_files == members

@@ -1,9 +1,29 @@
-"""Transactions in forks, and the order of their commit markers."""
+"""Transactions with forks, threads, signal handlers and failures, and the order of their commit markers."""
 
+import contextlib
+import functools
 import multiprocessing
+import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
 import pytest
+
+import ringcache
+
+
+def call_in_thread(function, *arguments, **options):
+    with ThreadPoolExecutor() as executor:
+        return executor.submit(function, *arguments, **options).result()
+
+
+def call_in_signal_handler(function):
+    def handle_signal(*_):
+        signal.signal(signal.SIGUSR1, signal.SIG_DFL)
+        function()
+
+    signal.signal(signal.SIGUSR1, handle_signal)
+    signal.raise_signal(signal.SIGUSR1)
 
 
 @pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
@@ -83,3 +103,178 @@ def test_update_after_a_write_of_its_transaction_is_refused(client, file_system,
             file_system.open(path, "ab")
         assert client.read(path) == b"old"
     assert client.read(path) == b"old+first"
+
+
+def test_large_write_after_another_of_its_path_is_stored(client, file_system, directory):
+    client.write(path := directory + "/file", b"old")
+    with file_system.transaction:
+        file_system.touch(path)
+        file_system.pipe(path, bytes(9 << 20))
+    assert client.stat(path).size == 9 << 20
+
+
+def test_exclusive_write_after_a_write_of_its_transaction_is_refused(client, file_system, directory):
+    with file_system.transaction:
+        file_system.pipe(path := directory + "/file", b"first")
+        with pytest.raises(FileExistsError):
+            file_system.pipe(path, b"second", mode="create")
+    assert client.read(path) == b"first"
+
+
+def test_later_write_keeps_the_condition_of_an_exclusive_one(client, file_system, directory):
+    file_system.start_transaction()
+    file_system.pipe(path := directory + "/file", b"first", mode="create")
+    file_system.pipe(path, b"second")
+    client.write(path, b"other")
+    with pytest.raises(FileExistsError):
+        file_system.end_transaction()
+    assert client.read(path) == b"other"
+
+
+@pytest.mark.parametrize("is_other_thread", [False, True])
+@pytest.mark.parametrize("is_block", [False, True])
+def test_nested_start_is_refused_and_keeps_the_outer_files(file_system, directory, is_block, is_other_thread):
+    def start_transaction():
+        return file_system.transaction.__enter__() if is_block else file_system.start_transaction()
+
+    with file_system.transaction:
+        file_system.touch(directory + "/part")
+        with pytest.raises(RuntimeError, match="already open"):
+            call_in_thread(start_transaction) if is_other_thread else start_transaction()
+        file_system.touch(directory + "/_SUCCESS")
+        assert file_system.find(directory) == []
+    assert file_system.find(directory) == [directory + "/_SUCCESS", directory + "/part"]
+
+
+def test_other_forms_of_start_and_end(file_system, directory):
+    with file_system.start_transaction():
+        file_system.touch(directory + "/stored")
+    file_system.start_transaction()
+    file_system.touch(directory + "/discarded")
+    file_system.transaction.complete(commit=False)
+    with pytest.raises(RuntimeError, match="no transaction is open"):
+        file_system.end_transaction()
+    assert file_system.find(directory) == [directory + "/stored"]
+
+
+def test_thread_pool_writes_in_a_transaction(file_system, directory):
+    paths = [f"{directory}/{index}" for index in range(8)]
+    with file_system.transaction, ThreadPoolExecutor() as executor:
+        list(executor.map(file_system.touch, paths))
+        assert file_system.find(directory) == []
+    assert file_system.find(directory) == paths
+
+
+@pytest.mark.parametrize("mode", ["wb", "ab"])
+def test_file_that_is_opened_during_the_commit_stores_by_itself(client, file_system, directory, monkeypatch, mode):
+    def open_and_store(writer, session):
+        monkeypatch.undo()
+        files.append(call_in_thread(file_system.open, path, mode))
+        files[0].write(b"head;")
+        writer._store_object(session)
+
+    files, path = [], directory + "/report"
+    with file_system.transaction:
+        file_system.touch(directory + "/checkpoint")
+        monkeypatch.setattr(ringcache.FileWriter, "_store_object", open_and_store)
+    assert not file_system.exists(path)
+    with files[0] as file:
+        file.write(b"tail")
+    assert client.read(path) == b"head;tail"
+
+
+def test_file_whose_open_outlasts_the_transaction_stores_by_itself(client, file_system, directory, monkeypatch):
+    def end_and_open(*arguments, **options):
+        monkeypatch.undo()
+        call_in_thread(file_system.end_transaction)
+        return ringcache.Client._start_write(*arguments, **options)
+
+    file_system.start_transaction()
+    monkeypatch.setattr(ringcache.Client, "_start_write", end_and_open)
+    file_system.pipe(directory + "/report", b"data")
+    assert client.read(directory + "/report") == b"data"
+
+
+@pytest.mark.parametrize("commit", [False, True])
+@pytest.mark.parametrize("mode", ["wb", "w"])
+def test_open_file_of_another_thread_fails_with_its_transaction(file_system, directory, mode, commit):
+    transaction = file_system.start_transaction()
+    file = call_in_thread(fsspec.core.OpenFile(file_system, directory + "/report", mode).open)
+    file.write(b"data" if "b" in mode else "data")
+    with pytest.raises(ValueError, match="still open") if commit else contextlib.nullcontext():
+        transaction.complete(commit)
+    with pytest.raises(ValueError, match="its transaction has ended"):
+        call_in_thread(file.close)
+    assert file_system.find(directory) == []
+
+
+def test_rollback_warns_of_the_files_of_other_threads(file_system, directory):
+    transaction = file_system.start_transaction()
+    call_in_thread(file_system.touch, directory + "/report")
+    with pytest.warns(RuntimeWarning, match="/report', which other threads had written"):
+        transaction.complete(commit=False)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="an unrelated thread makes the same calls as a library's thread pool")
+@pytest.mark.filterwarnings("ignore:a transaction has discarded")
+def test_rollback_keeps_the_file_of_an_unrelated_thread(file_system, directory):
+    transaction = file_system.start_transaction()
+    call_in_thread(file_system.touch, directory + "/report")
+    transaction.complete(commit=False)
+    assert file_system.exists(directory + "/report")
+
+
+@pytest.mark.parametrize("has_own_transaction", [False, True])
+def test_signal_handler_is_no_part_of_the_transaction_that_it_interrupts(file_system, directory, has_own_transaction):
+    def save_checkpoint():
+        with file_system.transaction if has_own_transaction else contextlib.nullcontext():
+            file_system.touch(directory + "/checkpoint")
+            assert file_system.exists(directory + "/checkpoint") != has_own_transaction
+
+    transaction = file_system.start_transaction()
+    file_system.touch(directory + "/before")
+    call_in_signal_handler(save_checkpoint)
+    file_system.touch(directory + "/after")
+    transaction.complete(commit=False)
+    assert file_system.find(directory) == [directory + "/checkpoint"]
+
+
+def test_signal_handler_can_end_the_transaction_that_it_interrupts(file_system, directory):
+    file_system.start_transaction()
+    file_system.touch(directory + "/part")
+    call_in_signal_handler(file_system.end_transaction)
+    assert file_system.find(directory) == [directory + "/part"]
+
+
+def test_partly_stored_transaction_has_an_unknown_outcome(client, file_system, directory):
+    paths = [directory + "/debits", directory + "/credits"]
+    file_system.start_transaction()
+    file_system.pipe(dict.fromkeys(paths, b"row"), mode="append")
+    client.write(paths[1], b"other")
+    with pytest.raises(ringcache.InternalError, match=r"has stored '[^']*/debits', and then failed") as raised:
+        file_system.end_transaction()
+    assert isinstance(raised.value.__cause__, ringcache.VersionChangedError)
+    assert list(map(client.read, paths)) == [b"row", b"other"]
+
+
+@pytest.mark.parametrize("method", ["pipe", "put", "open_files"])
+@pytest.mark.parametrize(("existing_index", "expected"), [(0, FileExistsError), (1, ringcache.InternalError)])
+@pytest.mark.filterwarnings("ignore:the write of .* was discarded")
+def test_call_on_several_files_reports_a_partial_outcome(
+    client, file_system, directory, method, existing_index, expected
+):
+    def write_open_files():
+        with fsspec.open_files(["ringcache://" + path for path in paths], "xb"):
+            client.write(paths[existing_index], b"other")
+
+    paths = [directory + "/a", directory + "/b"]
+    calls = {
+        "pipe": functools.partial(file_system.pipe, dict.fromkeys(paths, b""), mode="create"),
+        "put": functools.partial(file_system.put, [__file__] * 2, paths, mode="create"),
+        "open_files": write_open_files,
+    }
+    if method != "open_files":
+        client.write(paths[existing_index], b"other")
+    with pytest.raises(expected):
+        calls[method]()
+    assert file_system.find(directory) == paths[: existing_index + 1]

@@ -7,6 +7,8 @@ from typing import Any
 from fsspec import AbstractFileSystem
 from fsspec.utils import isfilelike
 
+from ._errors import RingcacheError
+
 
 def convert_path_lists(sources: Any, destinations: Any) -> tuple[Any, Any]:
     """The base class pairs two sequences by index only if they are lists, and ignores the rest of the longer one."""
@@ -27,6 +29,21 @@ def check_directories_are_expanded(file_system: AbstractFileSystem, sources: lis
         if directory.rpartition("/")[0] not in directories and not names.issuperset(file_system.find(directory)):
             message = "two lists of paths pair single files, also with recursive=True: use one call for each directory"
             raise OSError(errno.EISDIR, message, directory)
+
+
+def omit_unmoved_pairs(pairs: list[tuple[str, str]]) -> list[tuple[str, str]]:
+    """Return the pairs of a move that change a name, or raise if one would replace or delete a source that stays."""
+    unmoved = {source for source, destination in pairs if source == destination and not source.endswith("/")}
+    moves = [(source, destination) for source, destination in pairs if source != destination]
+    for source, destination in moves:
+        if destination in unmoved:
+            message = f"the sources {destination!r} and {source!r} have the same destination {destination!r}"
+            raise RingcacheError(errno.EINVAL, message, source)
+        if source in unmoved:
+            raise RingcacheError(
+                errno.EINVAL, f"the source has the destinations {source!r} and {destination!r}", source
+            )
+    return moves
 
 
 def get_output_name(output: Any) -> str:

@@ -16,6 +16,7 @@ from typing import TYPE_CHECKING, Any, Generic, NoReturn, Protocol, TypeVar
 from fsspec.core import OpenFile
 
 from ._cleanup import check_exit_status, count_finalizers, find_block_error, find_ending_files, get_old_exceptions
+from ._partial_outcome import record_stored_path
 from ._sidecar import Session
 from ._types import encode_flag
 
@@ -315,6 +316,7 @@ class FileWriter(AtomicWriter[Session]):
         self._send_buffer(session)
         self._receive_responses(session, kept_count=0)
         session.call([b"commit", encode_flag(self._retains_replaced)], self.path)
+        record_stored_path(self.path)
         self._session, self._is_stored = None, True  # An interrupt must not close a session that is in the pool.
         session.release()
 

@@ -27,11 +27,18 @@ from ._errors import VersionChangedError, unwrap_result
 from ._local_cache import adapt_local_caches
 from ._modes import get_binary_mode, get_transfer_mode
 from ._open_files import adapt_open_files
-from ._path_lists import are_lists, check_directories_are_expanded, convert_path_lists, get_output_name
+from ._partial_outcome import report_partial_outcome
+from ._path_lists import (
+    are_lists,
+    check_directories_are_expanded,
+    convert_path_lists,
+    get_output_name,
+    omit_unmoved_pairs,
+)
 from ._ranges import FILE_BOUNDARIES, FILE_END, RangeHistory, get_positions, new_mixed_versions_error
 from ._reader import FileReader
 from ._spooled_writer import SpooledWriter
-from ._transaction import MarkerLastTransaction
+from ._transaction import MarkerLastTransaction, add_to_transaction, check_transaction
 from ._types import Entry, Range, Version, strip_scheme
 from ._upload import upload_file
 from ._walk import raise_unless_absent, walk_tree
@@ -90,6 +97,15 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         for name in ("asynchronous", "auto_mkdir", "use_listings_cache"):  # Libraries pass these to any file system.
             options.pop(name, None)
         self.client = Client(endpoints, **options)
+        self._open_transactions: list[MarkerLastTransaction] = []  # Each later one is a signal handler's.
+
+    @property
+    def transaction(self) -> MarkerLastTransaction:
+        return MarkerLastTransaction(self)
+
+    def start_transaction(self) -> MarkerLastTransaction:
+        (transaction := self.transaction).start()
+        return transaction
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -184,16 +200,20 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         binary_mode = get_binary_mode(mode)
         if binary_mode == "rb":
             return super().open(path, mode, compression=compression, **options)
-        autocommit = options.get("autocommit", not self._intrans)
-        if self._intrans and not autocommit:
-            self.transaction.check_open(path, binary_mode)
-        file: Any = self._open(path, binary_mode, autocommit)
+        autocommit = options.get("autocommit")
+        if not autocommit:
+            check_transaction(self, path, binary_mode)
+        file: Any = self._open(path, binary_mode, autocommit is None or autocommit)
         if compression is not None:
             file = compr[compression](file, mode=mode[0])
         if "b" not in mode:
             file = TextWriter(file, **{name: options.get(name) for name in ("encoding", "errors", "newline")})
         if not autocommit:
-            self.transaction.add_file(file, binary_mode)
+            try:
+                add_to_transaction(self, file, binary_mode)
+            except BaseException:
+                file.discard()
+                raise
         return file
 
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **_: Any) -> FileReader | AtomicWriter[Any]:
@@ -289,6 +309,10 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
                     raise result
             contents[name] = result
         return contents
+
+    def pipe(self, path: str | dict[str, bytes], value: bytes | None = None, **options: Any) -> None:
+        with report_partial_outcome():
+            super().pipe(path, value, **options)
 
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **_: Any) -> None:
         with self.open(path, get_transfer_mode(mode)) as file:
@@ -439,7 +463,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         pairs, directories, markers = self._plan_copy(path1, path2, recursive, maxdepth, can_omit_markers=False)
         if directories and (not recursive or isinstance(destination, list)):  # Their files are not among the pairs.
             raise _new_error(errno.EISDIR, min(directories))
-        self.client._move_pairs([pair for pair in pairs if pair[0] != pair[1]], markers)
+        self.client._move_pairs(omit_unmoved_pairs(pairs), markers)
 
     def _order_transfer(
         self, pairs: _Pairs, names: _Pairs, directories: set[str], *, is_listed: bool
@@ -490,7 +514,8 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if recursive and are_lists(lpath, rpath):
             check_directories_are_expanded(LocalFileSystem(), lpath, directories)
         ordered = self._order_transfer(pairs, names, directories, is_listed=not are_lists(lpath, rpath))
-        super().put(*ordered, callback=callback, **options)
+        with report_partial_outcome():
+            super().put(*ordered, callback=callback, **options)
 
     def rm_file(self, path: str, *, permanent: bool = False) -> None:
         self.client.delete(self._strip_protocol(path), permanent=permanent)
