@@ -25,7 +25,7 @@ var observedBranches = []string{
 	"ended: the ring document was deleted", "ended: the ring document has another cluster id",
 	"ended: the store is unreachable from this worker",
 	"write_published_by_marker", "restore_published", "first_listing_checked", "strict_checked", "attributes_outlasted_record",
-	"attributes_handed_over",
+	"attributes_handed_over", "transient_write_undone", "rejection_checked",
 	"page_at_view_server", "request_redirected", "stat_at_view_server",
 	"page_hit", "mutation_rejected", "delete_skipped", "trash_copied", "trash_source_changed", "write_applied_late",
 	"policy_changed", "served_beyond_default_bound", "immutable_write_refused",

@@ -28,6 +28,8 @@ type config struct {
 	probeChance float64
 	// strictChance is the probability that a client's stat or listing is strict.
 	strictChance float64
+	// transientWriteChance is the probability that a store read finds a write which is undone at once.
+	transientWriteChance float64
 	// asksViewServers makes clients and probes also send stats and listings to other workers than the owner.
 	asksViewServers bool
 	// hasPolicies means that prefixes can have freshness rules. A seed keeps changing them.
@@ -136,6 +138,7 @@ func drawConfig(random *rand.Rand) config {
 	c.refusesReads, c.checksAttributes = random.IntN(16) == 0, random.IntN(4) == 0
 	// The third of the runs with the most clients has strict requests, since their races need concurrent ones.
 	c.strictChance = map[int]float64{6: 0.1, 7: 0.5}[c.clientCount]
+	c.transientWriteChance = map[int]float64{5: 0.05, 6: 0.1, 7: 0.1}[c.clientCount]
 	c.hasNewStore = c.queryCount == 1 // a quarter of the runs
 	c.asksViewServers = c.clientCount%2 == 1
 	// A third of the runs has rules, and lasts for several of their lifetimes.

@@ -167,6 +167,7 @@ func (m *mutation) finish(err error) {
 	if m.hasFailed && m.appliedIndex != 0 {
 		s.failf("P1: an applied write of %q fails with %v%s", m.k.key, err, m.k.describe())
 	}
+	m.checkRejection(err)
 	m.reply(err, func(arrivedAt time.Duration) {
 		index := m.appliedIndex
 		if index == 0 {

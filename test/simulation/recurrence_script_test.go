@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/object"
 	storescheduler "github.com/loxbridge/ringcache/internal/store/scheduler"
 )
 
@@ -41,5 +43,100 @@ func TestScriptNoVersionReplacesTheAttributesOfALaterWrite(t *testing.T) {
 		s.wait(time.Second)
 		s.listDirectory()
 		s.stat(s.key)
+	}
+}
+
+// A LIST has read a transient write, and its response is held while the store returns to the state in the owner's replica, and a
+// lookup shows that. The oracle checks that the response does not become the source.
+func TestScriptNoListUndoesAResponseThatAReplicaConfirms(t *testing.T) {
+	for listName, startList := range map[string]func(*replicaScript){
+		"refresh":           (*replicaScript).waitForRefresh,
+		"new view":          func(s *replicaScript) { s.startOpen(s.successor, newOpenRequest(newQuery(s.directory, "/"))) },
+		"view at the owner": func(s *replicaScript) { s.startOpen(s.owner, newOpenRequest(newQuery(s.directory, "/"))) },
+	} {
+		for name, test := range map[string]struct{ exists, isRead, isStrict bool }{
+			"first stat": {}, "first read": {isRead: true}, "strict stat of an absence": {isStrict: true},
+			"strict stat of an old version": {exists: true, isStrict: true},
+			"strict read of an old version": {exists: true, isRead: true, isStrict: true},
+		} {
+			t.Run(listName+"/"+name, func(t *testing.T) {
+				s := newReplicaScript(t)
+				var original object.Fingerprint
+				if test.exists {
+					original = object.Fingerprint{ETag: object.ETag{Form: 1, Digest: [16]byte{1}}, LastModified: 1}
+				}
+				restore := func() {
+					s.writeObject(s.key, original.ETag)
+					s.key.versions[len(s.key.versions)-1].Fingerprint = original
+				}
+				restore()
+				s.listDirectory()
+				s.stat(s.store.getKeysUnder(s.directory + "x")...)
+				s.putDirectly(s.key)
+				release := s.hold(matchResponse(storeList))
+				startList(s)
+				s.wait(settleTime)
+				restore()
+				s.finish(s.start(s.newLookup(s.key, test.isRead, test.isStrict)))
+				s.expectBranch("replica_confirmed")
+				release()
+				s.wait(time.Second)
+				s.listDirectory()
+				s.list(newQuery(s.directory, "/"))
+				s.stat(s.key)
+			})
+		}
+	}
+}
+
+// A first listing that equals the cached page is answered from it, and shows the deletion all the same.
+func TestScriptNoResponseUndoesAComparedFirstListing(t *testing.T) {
+	// holdRefresh writes k, and holds the response of a strict listing, which refreshes the view of prefix.
+	holdRefresh := func(s *script, k *keyHistory, prefix string) (release func()) {
+		request := newQuery(prefix, "")
+		request.IsInternal = true
+		s.list(request)
+		s.putDirectly(k)
+		release, request.Caller.IsStrict = s.holdFirst(matchResponse(storeList)), true
+		s.start(s.newFirstPage(request))
+		return release
+	}
+	for name, startOlderRead := range map[string]func(s *script) (k *keyHistory, release func()){
+		"clean name": func(s *script) (*keyHistory, func()) {
+			k := s.addKey("table/new/c")
+			return k, holdRefresh(s, k, "table/")
+		},
+		"dirty common prefix": func(s *script) (*keyHistory, func()) {
+			k := s.addKey("table/new/c/d")
+			return k, holdRefresh(s, k, "table/new/c/")
+		},
+		// The round of the older response has passed the view server, and is on its way to the owner, which has cached the absence.
+		"dirty name": func(s *script) (*keyHistory, func()) {
+			others := slices.DeleteFunc(slices.Clone(s.workers), func(w *worker) bool {
+				return w == findOwner(s.newFirstPage(newQuery("table/", "")).hash, s.workers...) ||
+					w == findOwner(s.newFirstPage(newQuery("table/new/", "/")).hash, s.workers...)
+			})
+			k := s.addKeyOwnedBy("table/new/c", others[0])
+			s.finish(s.start(s.newSync(k, true)))
+			s.list(newQuery("table/", ""))
+			s.wait(settleTime)
+			s.putDirectly(k)
+			release, request := s.hold(matchRequest("revoke", others[0])), newOpenRequest(newQuery(k.key, ""))
+			request.End = k.key
+			s.startOpen(others[1], request)
+			return k, release
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, partition, _ := newReplicatedTableScript(t)
+			k, release := startOlderRead(s)
+			s.wait(settleTime)
+			s.deleteDirectly(k)
+			s.list(partition)
+			s.expectBranch("first_listing_confirmed")
+			release()
+			s.wait(time.Second)
+			s.stat(k)
+		})
 	}
 }

@@ -20,7 +20,7 @@ import (
 )
 
 // FormatVersion is the version of the handshake, the frames and the payloads. Both sides must have the same.
-const FormatVersion = 5
+const FormatVersion = 6
 
 // The limits on the size of a frame, in bytes.
 const (

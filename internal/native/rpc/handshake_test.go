@@ -31,7 +31,7 @@ func TestServerRefusesClientOfAnotherVersion(t *testing.T) {
 		if len(answer) != 22 || answer[4] != rpc.FormatVersion {
 			t.Errorf("the answer to version %#x is %x, expected only a hello with version %d", version, answer, rpc.FormatVersion)
 		}
-		if expected := "the client has protocol version 2, and this program has version 5"; !strings.Contains(log.String(), expected) {
+		if expected := "the client has protocol version 2, and this program has version 6"; !strings.Contains(log.String(), expected) {
 			t.Errorf("the log is %q, expected %q", log.String(), expected)
 		}
 	}

@@ -93,13 +93,14 @@
 //     worker, and in the later ones, none of which the owner has skipped, none ranks above the owner. The owner has logged no
 //     announcement for the path and has run no sync of it, other than before it adopted a removal of that worker which gave it
 //     the path. An announcement is repeated until it ends in the epoch in which it started.
-//   - R17 Recurrence. Attributes from a response without a round can be those of a later write with the source's
-//     fingerprint. Before an owner first serves them, it sets the path's watermark here and at the servers of its
-//     watches, and then finds that fingerprint in the source. It need not for a single-part version that is older than
-//     every source.
+//   - R17 Recurrence. A store can return to a fingerprint or to an absence, so a response that equals the source can be that
+//     of a later write. Before an owner serves a response without a round, or first serves its attributes, it sets the path's
+//     watermark here and at the servers of its watches, and then finds that version in the source. Each source of a page that
+//     is compared with a LIST (R13) does the same. Only attributes need no watermark, if they are those of a single-part
+//     version that is older than every source.
 //   - R18 Strict. Only store requests that start after a strict lookup or page has arrived answer it. Their responses
 //     follow R2 to R5 and R14 like any other, so a strict answer binds later requests too.
-//     A response that a replica confirms, storage class included, needs no round.
+//     A response that a replica confirms, storage class included, needs only the watermarks of R17.
 //   - R24 Restore. A replica that is revoked or recalled may be kept, and is never served. A fetch may offer its digest, and
 //     restores it only if the view has exactly its entries for the paths that it has. It is then part of that reply (R7),
 //     and has existed only since then (R15).

@@ -102,6 +102,8 @@ func (o *owner) serveLookup(l *lookup) {
 // statRequest asks an owner for the versions of the dirty names of a page (R12).
 type statRequest struct {
 	Paths []object.Path
+	// SetsWatermarks is as in sliceRequest.
+	SetsWatermarks bool
 }
 
 type statReply struct {
@@ -114,9 +116,20 @@ func (o *owner) handleStat(_ peer.Worker, request *statRequest, reply func(*stat
 	versions := make([]version, len(request.Paths))
 	finish := peer.Join(len(request.Paths), func(err error) { reply(&statReply{versions}, err) })
 	for index, path := range request.Paths {
-		o.serveLookup(&lookup{path: path, arrivedAt: o.network.Now(), done: func(served version, _ scheduler.Payload, err error) {
+		l := &lookup{path: path, arrivedAt: o.network.Now(), done: func(served version, _ scheduler.Payload, err error) {
 			versions[index] = served
 			finish(err)
-		}})
+		}}
+		if !request.SetsWatermarks {
+			o.serveLookup(l)
+			continue
+		}
+		o.setWatermarks(path, nil, func(err error) { // R17
+			if err != nil {
+				finish(err)
+			} else {
+				o.serveLookup(l)
+			}
+		})
 	}
 }

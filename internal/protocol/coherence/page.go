@@ -65,6 +65,8 @@ type pageRead struct {
 	// listed, unless it is nil, is a LIST of the whole directory, with which the page is compared once it is complete.
 	listed      *object.ListPage
 	hasCompared bool
+	// isComparedPrefix means that the request resolves a common prefix of such a page.
+	isComparedPrefix bool
 	// avoidsResolution means that the store has refused the read of a dirty name, so LISTs return the rest of the page.
 	avoidsResolution bool
 	// isPrepared means that the planner has been asked, and isWalk is its answer.
@@ -250,7 +252,7 @@ func (pr *pageReader) readSliceAtServer(r *pageRead, w *watch, now clock.Time) {
 	// A token names a view only by its start, which the view of a later slice can share.
 	isFirstSlice := r.position == r.start.position
 	request := new(r.newSliceRequest(w.Sequence, r.repeatsPosition() || r.listed != nil || (isFirstSlice && r.start.continuesIn(w))))
-	request.MayWait = isFirstSlice
+	request.MayWait, request.SetsWatermark = isFirstSlice, r.setsWatermarks()
 	handleSlice := func(found *slice, err error) {
 		switch {
 		case err != nil:

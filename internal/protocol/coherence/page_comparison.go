@@ -53,6 +53,10 @@ func (pr *pageReader) startComparison(r *pageRead) bool {
 	return true
 }
 
+// setsWatermarks reports whether each source of r must set its watermarks before it answers. A page that equals the LIST of a
+// comparison shows a deletion as that LIST does, so no older response may replace its sources afterwards (R17).
+func (r *pageRead) setsWatermarks() bool { return r.listed != nil || r.isComparedPrefix }
+
 // finishComparison starts the complete page of r again, from the store, unless it is what the LIST has returned (R13).
 func (pr *pageReader) finishComparison(r *pageRead, now clock.Time) {
 	isEqual := r.isLast() && bytes.Equal(r.entries, r.listed.Entries)

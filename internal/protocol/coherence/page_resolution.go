@@ -73,7 +73,7 @@ func (pr *pageReader) resolveKeys(p *resolution, keys []string, done func(error)
 }
 
 func (pr *pageReader) resolveKeysAtOwner(p *resolution, owner peer.Worker, keys []string, done func(error)) {
-	request := new(statRequest)
+	request := &statRequest{SetsWatermarks: p.setsWatermarks()}
 	for _, key := range keys {
 		request.Paths = append(request.Paths, p.query.GetPath(key))
 	}
@@ -99,6 +99,7 @@ func (pr *pageReader) resolvePrefix(p *resolution, prefix string, done func(erro
 	b := pageBuilder{query: object.Query{Prefix: path, Delimiter: "/"}, maxKeys: 1, minCount: 1, position: path}
 	r := &pageRead{
 		pageBuilder: b, start: b, priority: p.priority, isRepeated: true, arrivedAt: p.arrivedAt, readSince: pr.network.Now(), deadline: p.deadline,
+		isComparedPrefix: p.setsWatermarks(),
 	}
 	r.done = func(page object.ListPage, err error) {
 		if page.Count > 0 {

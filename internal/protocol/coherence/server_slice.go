@@ -31,6 +31,8 @@ type sliceRequest struct {
 	IsRepeated bool
 	// MayWait is true for a page's first slice. One LIST replaces any number of later stale views.
 	MayWait bool
+	// SetsWatermark means that the slice can be served as the result of a LIST which has just ended (R17).
+	SetsWatermark bool
 }
 
 // slice is the names from a position up to End. Together, Entries and the dirty names are all that can exist there.
@@ -71,6 +73,9 @@ func (vs *viewServer) handleSlice(_ peer.Worker, request *sliceRequest, reply fu
 	if !ok {
 		reply(&slice{Outcome: sliceWithdrawn}, nil)
 		return
+	}
+	if request.SetsWatermark {
+		vs.rounds.setOwnWatermark(&round{names: span.Set{span.New(request.Position, span.OfPrefix(request.Query.Prefix).End)}})
 	}
 	now := vs.network.Now()
 	found := vs.readCachedSlice(v, request, now)

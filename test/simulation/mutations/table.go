@@ -17,6 +17,8 @@ var mutations = slices.Concat(membershipMutations, coherenceMutations, strictMut
 var writeMutations = []mutation{
 	removeRule("A write syncs before its acknowledgment", "worker/writethrough/machine.go",
 		"m.result = result\n", "if m.result = result; result == nil { return Action{Step: StepReply} }\n"),
+	removeRule("A rejected write syncs before its reply", "worker/writethrough/machine.go",
+		"m.result = result\n", "if m.result = result; result != nil { return Action{Step: StepReply, Err: result} }\n"),
 	removeRule("Every mutation is conditional", "worker/writethrough/machine.go",
 		"Action{Step: StepSend, Conditions: conditions}", "Action{Step: StepSend, Conditions: m.Conditions}"),
 	removeRule("A mutation with an unknown outcome is not resent", "worker/writethrough/machine.go",
