@@ -81,7 +81,7 @@ func TestUpgrade(t *testing.T) {
 	}
 	checkPreviousClients("before")
 	run(*previousBinary, "pin", "s3://"+h.Bucket+"/d/")
-	expectRefusal(current, "the worker has protocol version 2, and this program has version 5")
+	expectRefusal(current, "the worker has protocol version 2, and this program has version 6")
 	before, err := h.readDocument()
 	h.check(err)
 
@@ -122,7 +122,7 @@ func TestUpgrade(t *testing.T) {
 	if _, err := previousGateway.Put(ctx, path, storetest.NewBody("refused"), object.PutOptions{}); err == nil {
 		t.Error("a write through the gateway of the previous release has succeeded")
 	}
-	waitForLog(h.Workers[1], "the client has protocol version 2, and this program has version 5")
+	waitForLog(h.Workers[1], "the client has protocol version 2, and this program has version 6")
 	if content, pins := run(current, "cat", "s3://"+string(path)), run(current, "pin"); content != "after the upgrade" || pins != "s3://"+h.Bucket+"/d/\n" {
 		t.Errorf("the object is %q and the pins are %q, expected the last acknowledged write and the pin of the previous release", content, pins)
 	}

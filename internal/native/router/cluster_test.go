@@ -335,7 +335,7 @@ func TestRouterChangesIdentityOnlyWithItsRingDocument(t *testing.T) {
 
 func TestRouterRefusesWorkerOfAnotherVersion(t *testing.T) {
 	t.Parallel()
-	const cause = "the worker has protocol version 2, and this program has version 5"
+	const cause = "the worker has protocol version 2, and this program has version 6"
 	cluster := nativetest.Start(t, 1)
 	routes := dialSeeds(t, time.Second, cluster.GetAddresses()...)
 	cluster.Workers[0].Proxy.Redirect(nativetest.StartWorkerOfVersion(t, 2))
