@@ -133,9 +133,14 @@ func (f *trashFlags) parsePolicy() (trash.Policy, error) {
 	if f.retention < time.Second || f.retention > trash.MaxRetention {
 		return policy, fmt.Errorf("--trash-retention is %s, expected 1s to %s; --no-trash turns the trash off for a prefix", f.retention, trash.MaxRetention)
 	}
-	var err error
-	if policy.ExcludedPrefixes, err = parseRemotePaths(f.excludedPrefixes); err != nil {
-		return policy, fmt.Errorf("--no-trash: %w", err)
+	for _, text := range f.excludedPrefixes {
+		prefix, exactPath, err := config.ParseScope(text)
+		if err != nil {
+			return policy, fmt.Errorf("--no-trash: %w", err)
+		}
+		if policy.ExcludedPrefixes = append(policy.ExcludedPrefixes, prefix); exactPath != "" {
+			policy.ExcludedPaths = append(policy.ExcludedPaths, exactPath)
+		}
 	}
 	for _, pair := range f.locations {
 		bucket, locationText, _ := strings.Cut(pair, "=")

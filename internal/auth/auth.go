@@ -23,11 +23,13 @@ const (
 type Grant struct {
 	Prefix object.Path
 	Access Access
+	// IsExact limits the grant to the object whose path is Prefix.
+	IsExact bool
 }
 
 // covers also requires the path that a store on a file system resolves ".." to, so that no key leaves its prefix that way.
 func (g Grant) covers(path object.Path) bool {
-	return path.HasPrefix(g.Prefix) && (g.Prefix == "" || !strings.Contains(string(path), "/..") ||
+	return !g.IsExact && path.HasPrefix(g.Prefix) && (g.Prefix == "" || !strings.Contains(string(path), "/..") ||
 		object.Path(slashpath.Clean(string(path))+"/").HasPrefix(g.Prefix))
 }
 
@@ -62,10 +64,20 @@ func (k *Key) GetCaller() object.Caller {
 	return object.Caller{KeyID: k.ID, IsStrict: k.GetCurrent().IsStrict}
 }
 
-// Allows reports whether k has the given access to path. For a prefix, it reports access to everything under it.
-func (k *Key) Allows(access Access, path object.Path) bool {
+// Allows reports whether k has the given access to everything under prefix.
+func (k *Key) Allows(access Access, prefix object.Path) bool {
 	for _, grant := range k.GetCurrent().Grants {
-		if grant.Access >= access && grant.covers(path) {
+		if grant.Access >= access && grant.covers(prefix) {
+			return true
+		}
+	}
+	return false
+}
+
+// AllowsObject reports whether k has the given access to the object at path.
+func (k *Key) AllowsObject(access Access, path object.Path) bool {
+	for _, grant := range k.GetCurrent().Grants {
+		if grant.Access >= access && (grant.covers(path) || (grant.IsExact && grant.Prefix == path)) {
 			return true
 		}
 	}
@@ -81,7 +93,7 @@ func (k *Key) AllowsPin(prefix object.Path) bool {
 // read an object of that name. File system clients stat such a name before they list it, and give up if they are denied.
 // It is reported absent without a lookup, so k learns nothing about it.
 func (k *Key) IsGrantedDirectory(path object.Path) bool {
-	return !k.Allows(Read, path) && k.Allows(Read, path+"/")
+	return !k.AllowsObject(Read, path) && k.Allows(Read, path+"/")
 }
 
 // AllowsBucket reports whether k has access to any path in bucket, and so may learn that the bucket exists.

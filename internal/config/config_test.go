@@ -121,11 +121,11 @@ func TestKeysFileMayUseAnotherLetterCase(t *testing.T) {
 func TestInvalidKeysFileNamesTheCauseAndNoSecret(t *testing.T) {
 	const key = "[[key]]\nid = 'a'\nsecret = 'hunter2'\n"
 	for text, expected := range map[string]string{
-		"":                               "no [[key]]",
-		key + "readonly = ['*']":         `line 4: unknown key "key.readonly"`,
-		key + "read-only = ['']":         "expected s3://BUCKET/KEY",
-		key + "read-only = ['s3://']":    "bucket name",
-		key + "read-only = ['s3://b/*']": "wildcard",
+		"":                              "no [[key]]",
+		key + "readonly = ['*']":        `line 4: unknown key "key.readonly"`,
+		key + "read-only = ['']":        "expected s3://BUCKET/KEY",
+		key + "read-only = ['s3://']":   "bucket name",
+		key + "read-only = ['s3://b*']": "wildcard",
 		strings.Repeat(key+"read-only=['*']\n", 2): "same id",
 		"[[key]]\nsecret = hunter2":                "line 2",
 		"[[key]]\nsecret = 1hunter2":               "line 2",

@@ -14,6 +14,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
 
 	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/object"
 )
 
 type keyRecord struct {
@@ -162,16 +163,15 @@ func parseKey(record keyRecord) (*auth.Key, error) {
 
 func parseGrants(texts []string, access auth.Access) (grants []auth.Grant, err error) {
 	for _, text := range texts {
-		grant := auth.Grant{Access: access}
+		var prefix, exactPath object.Path
 		if text != "*" {
-			if strings.Contains(text, "*") {
-				return nil, fmt.Errorf("grant %q has a wildcard: a grant is s3://BUCKET, s3://BUCKET/PREFIX or \"*\" alone", text)
-			}
-			if grant.Prefix, err = ParseRemotePath(text); err != nil {
+			if prefix, exactPath, err = ParseScope(text); err != nil {
 				return nil, err
 			}
 		}
-		grants = append(grants, grant)
+		if grants = append(grants, auth.Grant{Prefix: prefix, Access: access}); exactPath != "" {
+			grants = append(grants, auth.Grant{Prefix: exactPath, Access: access, IsExact: true})
+		}
 	}
 	return grants, nil
 }

@@ -27,6 +27,22 @@ func ParseRemotePath(text string) (object.Path, error) {
 	return path, nil
 }
 
+// ParseScope parses the paths to which a grant or an exemption applies: those that start with prefix, and exactPath unless it is
+// empty. s3://b/run-1 is that key and the directory run-1/. Only s3://b/run-1* also covers run-10/.
+func ParseScope(text string) (prefix, exactPath object.Path, err error) {
+	start, isTextPrefix := strings.CutSuffix(text, "*")
+	if prefix, err = ParseRemotePath(start); err != nil {
+		return "", "", err
+	}
+	switch {
+	case strings.Contains(start, "*") || (isTextPrefix && !strings.Contains(start[len(remoteScheme):], "/")):
+		return "", "", fmt.Errorf("%q has a misplaced wildcard: expected at most one, at the end of the key", text)
+	case isTextPrefix || strings.HasSuffix(string(prefix), "/"):
+		return prefix, "", nil
+	}
+	return prefix + "/", prefix, nil
+}
+
 // FormatRemotePath is the inverse of ParseRemotePath.
 func FormatRemotePath(path object.Path) string { return remoteScheme + string(path) }
 

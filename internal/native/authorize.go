@@ -16,7 +16,7 @@ func AuthorizeObject(caller *auth.Key, access auth.Access, path object.Path) err
 	if err := path.Validate(); err != nil {
 		return err
 	}
-	return checkAccess(caller.Allows(access, path), caller, path)
+	return checkAccess(caller.AllowsObject(access, path), caller, path)
 }
 
 // AuthorizePrefix returns an error unless prefix is valid and caller has access to everything under it.
@@ -25,6 +25,14 @@ func AuthorizePrefix(caller *auth.Key, access auth.Access, prefix object.Path) e
 		return err
 	}
 	return checkAccess(caller.Allows(access, prefix), caller, prefix)
+}
+
+// AuthorizeName is AuthorizeObject for a name whose key may be empty. It authorizes no longer path.
+func AuthorizeName(caller *auth.Key, access auth.Access, name object.Path) error {
+	if err := name.ValidatePrefix(); err != nil {
+		return err
+	}
+	return checkAccess(caller.AllowsObject(access, name), caller, name)
 }
 
 func checkAccess(isAllowed bool, caller *auth.Key, path object.Path) error {

@@ -41,7 +41,7 @@ func (r *Router) Prefetch(paths []object.Path) {
 
 func (r *Router) prefetchFile(path object.Path, maxLength int64) {
 	// An S3 endpoint calls the workers with more grants than its client has.
-	isDenied := r.key != nil && !r.key.Allows(auth.Read, path)
+	isDenied := r.key != nil && !r.key.AllowsObject(auth.Read, path)
 	if isDenied || !r.predictor.guesses.tryEnter(maxGuessCount) {
 		return
 	}

@@ -270,6 +270,7 @@ func (c *call) authorize(definition *operationDefinition, path object.Path) erro
 		if err := path.ValidatePrefix(); err != nil {
 			return err
 		}
+		return c.checkGrant(c.identity.Key.Allows(definition.access, path), path)
 	}
 	err := c.checkAccess(definition.access, path)
 	if err != nil && c.operation == HeadObject && c.identity.Key.IsGrantedDirectory(path) {
@@ -279,7 +280,11 @@ func (c *call) authorize(definition *operationDefinition, path object.Path) erro
 }
 
 func (c *call) checkAccess(access auth.Access, path object.Path) error {
-	if !c.identity.Key.Allows(access, path) {
+	return c.checkGrant(c.identity.Key.AllowsObject(access, path), path)
+}
+
+func (c *call) checkGrant(isAllowed bool, path object.Path) error {
+	if !isAllowed {
 		return object.ErrAccessDenied.Withf("access key %s may not use %s on %q", c.identity.Key.ID, c.operation, path)
 	}
 	return nil

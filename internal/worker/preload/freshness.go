@@ -67,7 +67,7 @@ func (p *Pins) findImmutablePath(ctx context.Context, paths ...object.Path) (_ o
 }
 
 func (s *Service) serveFindImmutablePath(ctx context.Context, caller *auth.Key, paths []object.Path) (object.Path, error) {
-	isHidden := func(path object.Path) bool { return !caller.Allows(auth.Read, path) }
+	isHidden := func(path object.Path) bool { return !caller.AllowsObject(auth.Read, path) }
 	return s.pins.findImmutablePath(ctx, slices.DeleteFunc(paths, isHidden)...)
 }
 

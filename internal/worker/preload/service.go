@@ -107,7 +107,7 @@ func (s *Service) serveLoad(ctx context.Context, caller *auth.Key, request loadR
 	var group sync.WaitGroup
 	defer group.Wait()
 	for i, run := range request.Runs {
-		if results[i].Error = object.ToError(native.AuthorizePrefix(caller, auth.Read, run.Path)); results[i].Error != nil {
+		if results[i].Error = object.ToError(native.AuthorizeName(caller, auth.Read, run.Path)); results[i].Error != nil {
 			continue
 		}
 		slotCount := min(max(run.Length()*fullRunSlots/native.RunSize, 1), fullRunSlots)

@@ -22,10 +22,13 @@ type Selection struct {
 func newMatcher(caller *auth.Key, access auth.Access, selection Selection) (func(blockcache.Key) bool, error) {
 	paths := make(map[object.Path]bool, len(selection.Paths))
 	for _, path := range selection.Paths {
+		if err := native.AuthorizeName(caller, access, path); err != nil {
+			return nil, err
+		}
 		paths[path] = true
 	}
-	for _, path := range slices.Concat(selection.Prefixes, selection.Paths) {
-		if err := native.AuthorizePrefix(caller, access, path); err != nil {
+	for _, prefix := range selection.Prefixes {
+		if err := native.AuthorizePrefix(caller, access, prefix); err != nil {
 			return nil, err
 		}
 	}

@@ -70,14 +70,14 @@ func validateBucket(path object.Path) error {
 
 // isSelected checks the grant for each path, because a key under a granted prefix can leave it by "..".
 func isSelected(caller *auth.Key, request *native.TrashPageRequest, path object.Path) bool {
-	return request.Selects(path) && caller.Allows(auth.Write, path)
+	return request.Selects(path) && caller.AllowsObject(auth.Write, path)
 }
 
 // visitPage calls visit for each entry of the page that it returns.
 func (t *Trash) visitPage(
 	ctx context.Context, caller *auth.Key, request native.TrashPageRequest, visit func(storedObject),
 ) (page native.TrashPage, err error) {
-	if err := errors.Join(native.AuthorizePrefix(caller, auth.Write, request.Prefix), validateBucket(request.Prefix)); err != nil {
+	if err := errors.Join(native.AuthorizeName(caller, auth.Write, request.Prefix), validateBucket(request.Prefix)); err != nil {
 		return page, err
 	}
 	if request.ShardIndex < 0 || request.ShardIndex >= native.TrashShardCount || request.Cursor.LocationIndex < 0 {

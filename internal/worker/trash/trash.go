@@ -30,8 +30,8 @@ const (
 type Policy struct {
 	// Retention is how long a new copy is kept.
 	Retention time.Duration
-	// ExcludedPrefixes hold the paths that are destroyed without a copy.
-	ExcludedPrefixes []object.Path
+	// ExcludedPrefixes hold the paths that are destroyed without a copy, as are ExcludedPaths.
+	ExcludedPrefixes, ExcludedPaths []object.Path
 	// Locations maps a bucket to the prefix, ending in a slash, that holds its copies in place of the control prefix.
 	Locations map[string]object.Path
 }
@@ -118,7 +118,7 @@ func (t *Trash) Close() {
 
 // Covers reports whether versions of path are copied before they are destroyed.
 func (t *Trash) Covers(path object.Path) bool {
-	return !slices.ContainsFunc(t.config.ExcludedPrefixes, path.HasPrefix)
+	return !slices.ContainsFunc(t.config.ExcludedPrefixes, path.HasPrefix) && !slices.Contains(t.config.ExcludedPaths, path)
 }
 
 // listLocations returns the location of new copies of bucket, and then the default if that differs: it can hold earlier ones.
