@@ -32,4 +32,4 @@ The rule is now that removing a table, a secret, a grant or a subject never make
 | **It applies after 10 s without a change, with a warning** | Chosen. An empty array cannot be a prefix, so it applies at once, and so does any change beside an omission that is already in use. |
 
 A command that fails after the shell's truncation now revokes every key. A server still refuses to start without any table, which gives no access either.
-A deleted file still keeps the keys: 0.1.0 read it only once, so a deployment can remove it after the start, and an unmounted file system looks the same.
+In 0.2.0 a deleted or broken file still kept the keys. That was [a bug](bugs/withdrawn-key-survived-broken-file.md), as was the unit's copy.

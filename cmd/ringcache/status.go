@@ -156,6 +156,9 @@ func writeWorkerTable(output io.Writer, records []workerRecord) error {
 		if r.RingError != "" {
 			notes = append(notes, r.ID+" cannot use the ring document: "+r.RingError)
 		}
+		for _, message := range r.KeysErrors {
+			notes = append(notes, r.ID+" has an error in its keys file: "+message)
+		}
 		if r.JoinError != "" {
 			notes = append(notes, r.Address+" cannot join the ring: "+r.JoinError)
 		}

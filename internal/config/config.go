@@ -58,8 +58,12 @@ func Apply(command *cobra.Command) error {
 	if len(errs) > 0 || path == "" {
 		return errors.Join(errs...)
 	}
+	text, err := ReadTextFile(path)
+	if err != nil {
+		return err
+	}
 	var document map[string]any
-	if err := decodeFile(path, &document); err != nil {
+	if err := decodeText(path, text, 0, &document); err != nil {
 		return err
 	}
 	if err := applyDocument(command, document); err != nil {
@@ -169,23 +173,19 @@ func ReadTextFile(path string) ([]byte, error) {
 	return text, err
 }
 
-// decodeFile decodes a TOML file into each target, and rejects unknown fields. It reads the file once, since that can be a pipe.
+// decodeText decodes TOML into each target, and rejects unknown fields. text follows precedingLineCount lines of the file at path.
 // Its errors never quote a line, which may hold a secret.
-func decodeFile(path string, targets ...any) error {
-	text, err := ReadTextFile(path)
-	if err != nil {
-		return err
-	}
+func decodeText(path string, text []byte, precedingLineCount int, targets ...any) (err error) {
 	for index := 0; err == nil && index < len(targets); index++ {
 		err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(targets[index])
 	}
 	if strict, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := strict.Errors[0].Position()
-		return fmt.Errorf("%s: line %d: unknown key %q", path, line, strings.Join(strict.Errors[0].Key(), "."))
+		return fmt.Errorf("%s: line %d: unknown key %q", path, precedingLineCount+line, strings.Join(strict.Errors[0].Key(), "."))
 	}
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, column := syntax.Position()
-		return fmt.Errorf("%s: line %d, column %d: %s", path, line, column, syntax.Error())
+		return fmt.Errorf("%s: line %d, column %d: %s", path, precedingLineCount+line, column, syntax.Error())
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)

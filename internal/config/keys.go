@@ -29,13 +29,14 @@ type keyRecord struct {
 // omittedTables is the omission of a file without any table.
 const omittedTables = "the file has no [[key]] table, and no [[role]]"
 
-// keysContent is the result of a valid keys file. Removing a table, a secret, a grant or a subject never makes a file invalid,
-// because the previous keys would then keep their access.
+// keysContent is what a keys file states. Removing a table, a secret, a grant or a subject never makes a file invalid.
 type keysContent struct {
-	// keys lacks the tables without a secret or a grant.
+	// keys lacks the tables that have an error, no secret or no grant.
 	keys auth.Keyring
 	// omissions describes what is absent, and not just an empty array. The start of a file that is being written has the same.
 	omissions []string
+	// failures has the message of each error.
+	failures []string
 }
 
 // LoadKeyring reads the access keys file. If path is empty, the only key is the result of LoadCredentials, with write
@@ -55,57 +56,54 @@ func LoadKeyring(ctx context.Context, path string) (auth.Keyring, error) {
 	return auth.Keyring{own.AccessKeyID: auth.NewUnrestrictedKey(own.AccessKeyID, own.SecretAccessKey)}, nil
 }
 
-// readInitialKeys refuses a file without any table, since a server that starts has no access to revoke.
+// readInitialKeys refuses a file with an error or without any table, since a server that starts has no access to revoke.
 func readInitialKeys(path string, issuers issuerCache) (keysContent, error) {
-	content, err := readKeys(path, issuers)
+	text, err := ReadTextFile(path)
+	if err != nil {
+		return keysContent{}, err
+	}
+	content := parseKeys(path, text, issuers)
+	if len(content.failures) > 0 {
+		return keysContent{}, errors.New(strings.Join(content.failures, "; "))
+	}
 	if slices.Contains(content.omissions, omittedTables) {
 		return keysContent{}, fmt.Errorf("%s: %s", path, omittedTables)
 	}
-	return content, err
+	return content, nil
 }
 
-func readKeys(path string, issuers issuerCache) (keysContent, error) {
-	var document struct {
-		Keys  []keyRecord  `toml:"key"`
-		Roles []roleRecord `toml:"role"`
-	}
-	var literal map[string]any
-	if err := decodeFile(path, &document, &literal); err != nil {
-		return keysContent{}, err
-	}
-	if err := checkLetterCase(literal); err != nil {
-		return keysContent{}, fmt.Errorf("%s: %w", path, err)
-	}
+// parseKeys returns the keys that text, the content of the file at path, states validly.
+func parseKeys(path string, text []byte, issuers issuerCache) keysContent {
+	var document keysDocument
 	content, isIDUsed := keysContent{keys: auth.Keyring{}}, map[string]bool{}
+	for _, err := range document.addTables(path, text, 0, tableStartPatterns) {
+		content.failures = append(content.failures, err.Error())
+	}
 	if len(document.Keys)+len(document.Roles) == 0 {
 		content.omissions = []string{omittedTables}
 	}
-	addTable := func(kind string, index int, record keyRecord, omittedField string, parse func() (*auth.Key, error)) (err error) {
+	addTable := func(kind string, index int, record keyRecord, omittedField string, parse func() (*auth.Key, error)) {
 		if omittedField != "" {
 			content.omissions = append(content.omissions, fmt.Sprintf("%s %q has no %s", kind, record.ID, omittedField))
 		}
+		var err error
 		if isIDUsed[record.ID] {
 			err = errors.New("another key or role has the same id")
 		} else if record.Secret != "" && len(record.ReadOnly)+len(record.ReadWrite) > 0 {
 			content.keys[record.ID], err = parse()
 		}
 		if isIDUsed[record.ID] = record.ID != ""; err != nil {
-			return fmt.Errorf("%s: %s %d (id %q): %w", path, kind, index+1, record.ID, err)
+			delete(content.keys, record.ID)
+			content.failures = append(content.failures, fmt.Sprintf("%s: %s %d (id %q): %v", path, kind, index+1, record.ID, err))
 		}
-		return nil
 	}
 	for index, record := range document.Keys {
-		if err := addTable("key", index, record, record.findOmittedField(), func() (*auth.Key, error) { return parseKey(record) }); err != nil {
-			return keysContent{}, err
-		}
+		addTable("key", index, record, record.findOmittedField(), func() (*auth.Key, error) { return parseKey(record) })
 	}
 	for index, record := range document.Roles {
-		parse := func() (*auth.Key, error) { return parseRole(record, issuers) }
-		if err := addTable("role", index, record.keyRecord, record.findOmittedField(), parse); err != nil {
-			return keysContent{}, err
-		}
+		addTable("role", index, record.keyRecord, record.findOmittedField(), func() (*auth.Key, error) { return parseRole(record, issuers) })
 	}
-	return content, nil
+	return content
 }
 
 // findOmittedField returns "" unless r lacks a field without which it gives no access.

@@ -2,10 +2,12 @@ package config
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/auth"
@@ -15,18 +17,19 @@ import (
 const (
 	// keysCheckInterval is how long a keys file must be unchanged before it applies. A change takes at most twice as long.
 	keysCheckInterval = 500 * time.Millisecond
-	// omissionCheckCount is the number of intervals, 10 s, for content with a new omission. `COMMAND > FILE` leaves the file empty
+	// omissionCheckCount is the number of intervals, 10 s, for content with a new omission or error. `COMMAND > FILE` leaves the file empty
 	// until the command prints.
 	omissionCheckCount = 20
 )
 
-// KeysFile has the access keys of the last valid content of a file.
+// KeysFile has the access keys that a file states validly.
 type KeysFile struct {
 	*auth.KeySet
-	path     string
-	logger   *slog.Logger
-	issuers  issuerCache
-	isBroken atomic.Bool
+	path    string
+	logger  *slog.Logger
+	issuers issuerCache
+	// failures are those of the content in use.
+	failures atomic.Pointer[[]string]
 	// seen is the result of the previous check, and applied that of the last one that was parsed.
 	seen, applied fileState
 	// unchangedCount is the number of consecutive checks that have found seen again.
@@ -38,12 +41,13 @@ type KeysFile struct {
 // fileState has the content of a file, or the error of reading it. Times would miss a rewrite within their resolution.
 type fileState struct{ content, failure string }
 
-func readFileState(path string) fileState {
-	content, err := os.ReadFile(path)
+// readFileState is not known while this process lacks the resources to read a file, which says nothing about the file.
+func readFileState(path string) (state fileState, isKnown bool) {
+	content, err := ReadTextFile(path)
 	if err != nil {
-		return fileState{failure: err.Error()}
+		return fileState{failure: err.Error()}, !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) && !errors.Is(err, syscall.ENOMEM)
 	}
-	return fileState{content: string(content)}
+	return fileState{content: string(content)}, true
 }
 
 // OpenKeysFile reads the keys at path, which is not empty.
@@ -55,6 +59,7 @@ func OpenKeysFile(path string, logger *slog.Logger) (*KeysFile, error) {
 		return nil, err
 	}
 	f.KeySet = auth.NewKeySet(content.keys)
+	f.failures.Store(&content.failures)
 	f.setOmissions(content.omissions)
 	return f, nil
 }
@@ -66,8 +71,8 @@ func (f *KeysFile) setOmissions(omissions []string) {
 	f.omissions = omissions
 }
 
-// IsBroken reports whether the file's content is not in use, because it is invalid or unreadable.
-func (f *KeysFile) IsBroken() bool { return f.isBroken.Load() }
+// GetFailures returns the message of each error in the file, or that of reading it.
+func (f *KeysFile) GetFailures() []string { return *f.failures.Load() }
 
 // Watch applies the changes of the file until ctx ends. It returns at once for a pipe, which can be read only once.
 func (f *KeysFile) Watch(ctx context.Context) {
@@ -81,26 +86,36 @@ func (f *KeysFile) Watch(ctx context.Context) {
 
 // reloadIfChanged applies only content that two checks have seen. The start of a file that is being written can be valid.
 func (f *KeysFile) reloadIfChanged() {
-	if current := readFileState(f.path); current != f.seen {
+	current, isKnown := readFileState(f.path)
+	if !isKnown {
+		return
+	}
+	if current != f.seen {
 		f.seen, f.unchangedCount = current, 0
 		return
 	}
 	if f.unchangedCount++; f.seen == f.applied {
 		return
 	}
-	content, err := readKeys(f.path, f.issuers)
-	hasNewOmission := slices.ContainsFunc(content.omissions, func(omission string) bool { return !slices.Contains(f.omissions, omission) })
-	if readFileState(f.path) != f.seen || (hasNewOmission && f.unchangedCount < omissionCheckCount) {
+	content, previousFailures := parseKeys(f.path, []byte(current.content), f.issuers), f.GetFailures()
+	if current.failure != "" {
+		content.failures = []string{current.failure}
+	}
+	if (hasNewElement(content.omissions, f.omissions) || hasNewElement(content.failures, previousFailures)) && f.unchangedCount < omissionCheckCount {
 		return
 	}
 	f.applied = f.seen
-	wasBroken := f.isBroken.Swap(err != nil)
-	if err != nil {
-		f.logger.Error("--keys-file is not valid, so the previous keys stay in use", "error", err)
-		return
+	hasChanged := f.Replace(content.keys)
+	f.failures.Store(&content.failures)
+	for _, failure := range content.failures {
+		f.logger.Error("--keys-file has an error, so the keys that it affects have no access", "error", failure)
 	}
-	if f.Replace(content.keys) || wasBroken {
+	if hasChanged || len(previousFailures) > 0 {
 		f.logger.Info("reloaded --keys-file", "path", f.path, "key_count", len(content.keys))
 	}
 	f.setOmissions(content.omissions)
+}
+
+func hasNewElement(current, previous []string) bool {
+	return slices.ContainsFunc(current, func(element string) bool { return !slices.Contains(previous, element) })
 }

@@ -28,10 +28,10 @@ func TestKeysFileAppliesOnlyStableValidContent(t *testing.T) {
 	}{
 		{"a partial write", first, 1, true, false},
 		{"its end", first + second, 2, true, false},
-		{"a syntax error", first + "[[", 2, true, true},
-		{"a truncation", "", omissionCheckCount, true, true},
+		{"a syntax error for under 10 s", first + "[[", omissionCheckCount, true, false},
+		{"a truncation", "", omissionCheckCount, true, false},
 		{"a removed key", first, 2, false, false},
-		{"a missing file", "absent", 2, false, true},
+		{"a missing file", "absent", 1 + omissionCheckCount, false, true},
 		{"a restored key", second, 2, true, false},
 	} {
 		err := os.WriteFile(path, []byte(step.content), 0o600)
@@ -44,8 +44,8 @@ func TestKeysFileAppliesOnlyStableValidContent(t *testing.T) {
 		for range step.checkCount {
 			file.reloadIfChanged()
 		}
-		if isAllowed := held.Allows(auth.Read, "b/k"); isAllowed != step.isAllowed || file.IsBroken() != step.isBroken {
-			t.Errorf("after %s: Allows is %t and IsBroken %t, expected %+v", step.name, isAllowed, file.IsBroken(), step)
+		if isAllowed := held.Allows(auth.Read, "b/k"); isAllowed != step.isAllowed || (file.GetFailures() != nil) != step.isBroken {
+			t.Errorf("after %s: Allows is %t and the failures are %q, expected %+v", step.name, isAllowed, file.GetFailures(), step)
 		}
 	}
 }
@@ -87,7 +87,7 @@ func TestEveryRemovalRevokes(t *testing.T) {
 			for ; !held.IsRevoked() && checkCount <= expectedCount; checkCount++ {
 				file.reloadIfChanged()
 			}
-			if checkCount != expectedCount || file.IsBroken() || strings.Contains(log.String(), "WARN") != test.isOmission {
+			if checkCount != expectedCount || file.GetFailures() != nil || strings.Contains(log.String(), "WARN") != test.isOmission {
 				t.Fatalf("IsRevoked is %t after %d checks, expected true after %d; the log:\n%s", held.IsRevoked(), checkCount, expectedCount, &log)
 			}
 			if !strings.Contains(edited, other) {
@@ -119,5 +119,62 @@ func TestUnfinishedTableRevokesNothing(t *testing.T) {
 				t.Fatalf("%q has revoked the key", content[:length])
 			}
 		}
+	}
+}
+
+func TestErrorRevokesOnlyItsOwnTable(t *testing.T) {
+	formatKey := func(id string) string {
+		return "[[key]]\nid = '" + id + "'\nsecret = 'hunter2'\nread-write = [\n  's3://b/',\n]\n"
+	}
+	before, table, after := formatKey("before"), formatKey("leaver"), formatKey("after")
+	for name, test := range map[string]struct{ edited, expectedFailure string }{
+		"an empty grant":                       {strings.Replace(table, "s3://b/", "", 1), `id "leaver"`},
+		"a commented header":                   {"# " + table, `line 8: unknown key "id"`},
+		"a misspelled header":                  {strings.Replace(table, "[[key]]", "[[kye]", 1), "line 7"},
+		"a misspelled field":                   {table + "stritc = true\n", `line 13: unknown key "key.stritc"`},
+		"a field in a nested table":            {table + "[key.options]\nstrict = true\n", "line 13"},
+		"an unfinished array":                  {strings.TrimSuffix(table, "]\n"), "line 1"},
+		"an unquoted secret":                   {strings.Replace(table, "'hunter2'", "hunter2", 1), "line 9"},
+		"two tables with its id":               {table + table, "same id"},
+		"a removal beside another key's error": {formatKey("other") + "readonly = []\n", "key.readonly"},
+	} {
+		for _, lineEnding := range []string{"\n", "\r\n"} {
+			path := writeFile(t, before+table+after)
+			file := must.Get(OpenKeysFile(path, slog.New(slog.DiscardHandler)))
+			held := []*auth.Key{file.FindKey("before"), file.FindKey("leaver"), file.FindKey("after")}
+			writeKeysFile(t, path, "\ufeff"+strings.ReplaceAll(before+test.edited+after, "\n", lineEnding))
+			for range 1 + omissionCheckCount {
+				file.reloadIfChanged()
+			}
+			for _, key := range held {
+				if key.IsRevoked() != (key.ID == "leaver") {
+					t.Errorf("%s: IsRevoked of %s is %t, expected only the edited table to be revoked", name, key.ID, key.IsRevoked())
+				}
+			}
+			if failures := file.GetFailures(); len(failures) != 1 || !strings.Contains(failures[0], test.expectedFailure) || strings.Contains(failures[0], "hunter2") {
+				t.Errorf("%s: the failures are %q, expected one with %q and without the secret", name, failures, test.expectedFailure)
+			}
+		}
+	}
+}
+
+func TestMissingKeysFileRevokesEveryKey(t *testing.T) {
+	path := writeFile(t, "[[key]]\nid = 'a'\nsecret = 's'\nread-only = ['*']\n")
+	file := must.Get(OpenKeysFile(path, slog.New(slog.DiscardHandler)))
+	held := file.FindKey("a")
+	if err := os.Remove(path); err != nil {
+		t.Fatal(err)
+	}
+	for checkCount := 1; checkCount <= 1+omissionCheckCount; checkCount++ {
+		if file.reloadIfChanged(); held.IsRevoked() != (checkCount > omissionCheckCount) {
+			t.Fatalf("IsRevoked is %t after %d checks, expected true after %d", held.IsRevoked(), checkCount, 1+omissionCheckCount)
+		}
+	}
+}
+
+// A file under %d, the directory of credentials, is a copy that changes only at a restart.
+func TestSystemdUnitReadsTheOriginalKeysFile(t *testing.T) {
+	if unit := must.Get(os.ReadFile("../../deploy/systemd/ringcache.service")); !strings.Contains(string(unit), " --keys-file /etc/ringcache/keys.toml ") {
+		t.Errorf("the unit does not pass /etc/ringcache/keys.toml as --keys-file:\n%s", unit)
 	}
 }

@@ -53,7 +53,7 @@ func (w *worker) registerOperator(moveContext context.Context) *admin.Worker {
 	operator := &admin.Worker{
 		ID: w.self.ID, Version: w.config.Version, StalenessBound: w.config.StalenessBound, StartedAt: time.Now(),
 		CertificateExpiry: w.config.CertificateExpiry, Runtime: w.runtime, Store: w.store, Reads: w.reads, Server: w.nativeServer,
-		Zone: w.self.Zone, S3: w.s3Server, Usage: w.usage,
+		Zone: w.self.Zone, S3: w.s3Server, Usage: w.usage, Keys: w.config.Keys,
 	}
 	finished := make(chan struct{})
 	leave := sync.OnceValue(func() error {

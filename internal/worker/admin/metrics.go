@@ -25,12 +25,20 @@ func NewExpiryCollector(expiry time.Time) prometheus.Collector {
 	}, func() float64 { return float64(expiry.Unix()) })
 }
 
+// getKeysFailures returns the errors of the keys file, if keys has one.
+func getKeysFailures(keys auth.KeySource) []string {
+	if file, isFile := keys.(interface{ GetFailures() []string }); isFile {
+		return file.GetFailures()
+	}
+	return nil
+}
+
 // NewKeysCollector returns the metric of a worker or gateway with keys.
 func NewKeysCollector(keys auth.KeySource) prometheus.Collector {
 	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "ringcache_keys_file_broken", Help: "1 while --keys-file is invalid or unreadable, and the previous keys are in use.",
+		Name: "ringcache_keys_file_broken", Help: "1 while --keys-file has an error or is unreadable, which revokes the keys that are affected.",
 	}, func() float64 {
-		if file, isFile := keys.(interface{ IsBroken() bool }); isFile && file.IsBroken() {
+		if len(getKeysFailures(keys)) > 0 {
 			return 1
 		}
 		return 0

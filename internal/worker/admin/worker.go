@@ -38,6 +38,7 @@ type Worker struct {
 	Server  *native.Server
 	S3      *s3server.Server
 	Usage   *usage.Meter
+	Keys    auth.KeySource
 	// Drain returns once the worker has left the ring and finished its requests. It may be called more than once.
 	Drain func(ctx context.Context) error
 	// IsDraining is set from the start of Drain.
@@ -64,6 +65,8 @@ type Status struct {
 	Suspects              []string `json:"suspects,omitempty"`
 	// RingError is the latest failure to read or write the ring document.
 	RingError string `json:"ring_error,omitempty"`
+	// KeysErrors are those of the keys file.
+	KeysErrors []string `json:"keys_errors,omitempty"`
 	// JoinError says why a joining worker stays out of the ring.
 	JoinError  string         `json:"join_error,omitempty"`
 	EntryCount int            `json:"entry_count"`
@@ -85,8 +88,13 @@ type PathStatus struct {
 
 // Register adds the calls to w.Server.
 func (w *Worker) Register() {
-	native.RegisterMethod(w.Server, statusCall, auth.Read, func(context.Context, *auth.Key, struct{}) (Status, error) {
-		return w.getStatus(), nil
+	native.RegisterMethod(w.Server, statusCall, auth.Read, func(_ context.Context, caller *auth.Key, _ struct{}) (Status, error) {
+		status := w.getStatus()
+		// An error can name another key and its grants.
+		if status.KeysErrors = getKeysFailures(w.Keys); len(status.KeysErrors) > 0 && !caller.Allows(auth.Read, "") {
+			status.KeysErrors = []string{`only a key that may read "*" is shown the details`}
+		}
+		return status, nil
 	})
 	native.RegisterMethod(w.Server, usageCall, auth.Read, w.getUsage)
 	w.Server.RegisterHolds(w.CertificateExpiry)

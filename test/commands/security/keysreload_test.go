@@ -60,12 +60,16 @@ func TestChangedKeysFileAppliesToOpenConnections(t *testing.T) {
 	applyKeys(moved, "sample/data/file", object.ErrAccessDenied)
 	applyKeys(moved, "sample/other/file", object.ErrNotFound)
 
-	applyKeys("[[key", "sample/other/file", object.ErrNotFound)
+	applyKeys(moved+"[[key", "sample/other/file", object.ErrNotFound)
 	for _, worker := range cluster.Workers {
 		waitUntil("the metric reports the file", func() bool { return clustertest.GetMetric(t, worker, "ringcache_keys_file_broken") == 1 })
-		clustertest.WaitForLog(t, worker.Process, "the previous keys stay in use")
+		clustertest.WaitForLog(t, worker.Process, "--keys-file has an error")
 	}
-	applyKeys("[[key", "sample/other/file", object.ErrNotFound)
+	applyKeys(moved+"[[key", "sample/other/file", object.ErrNotFound)
+	clustertest.RequireContains(t, clustertest.RunCommand(t, cluster, "status"), "worker-0 has an error in its keys file: only a key that may read")
+	cluster.AccessKeyID, cluster.Secret = "operator", "operator-secret"
+	clustertest.RequireContains(t, clustertest.RunCommand(t, cluster, "status"), "worker-0 has an error in its keys file: "+keysPath+": line 12")
+	applyKeys(moved+"readonly = []", "sample/other/file", object.ErrAccessDenied)
 
 	withoutGrants := strings.NewReplacer(`"s3://sample/data/"`, "", `"s3://sample/runs/"`, "").Replace(testKeys)
 	for _, revoking := range []string{withoutGrants, ""} {
