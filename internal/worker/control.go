@@ -28,6 +28,13 @@ func (s hiddenStore) forCaller(caller object.Caller) hiddenStore {
 	return s
 }
 
+// readPathStore is the store of the read path. That shows no upload to a client, and another bucket's only delays final attributes.
+type readPathStore struct{ hiddenStore }
+
+func (s readPathStore) ListUploads(ctx context.Context, prefix object.Path) ([]object.PendingUpload, error) {
+	return s.client.ListUploads(ctx, prefix)
+}
+
 // resolvePath removes empty, "." and ".." segments, as a store on a file system or behind a proxy can.
 func resolvePath(path object.Path) object.Path {
 	resolved := slashpath.Clean(string(path))
@@ -75,7 +82,7 @@ func checkOutside(control object.Path, paths ...object.Path) error {
 }
 
 // checkObjects is checkOutside, and also denies the control objects of other clusters, which the workers' credentials can
-// reach too. Those are a ring document beside a peer secret, and every peer secret: the first worker creates that alone.
+// reach too. Those are the control objects beside a peer secret, and every peer secret: the first worker creates that alone.
 func (s hiddenStore) checkObjects(ctx context.Context, paths ...object.Path) error {
 	if err := checkOutside(s.control, paths...); err != nil {
 		return err
@@ -88,7 +95,7 @@ func (s hiddenStore) checkObjects(ctx context.Context, paths ...object.Path) err
 		if directory != "" && name == nodehost.PeerSecretName {
 			return object.ErrAccessDenied.Withf("s3://%s has the name of a cluster's peer secret, which is reserved", path)
 		}
-		if directory == "" || name != nodehost.DocumentName {
+		if directory == "" || !nodehost.IsControlObjectName(name) {
 			continue
 		}
 		// A store that resolves no path has the peer secret under the directory as it is written.
@@ -246,7 +253,7 @@ func (s hiddenStore) ListParts(ctx context.Context, upload object.Upload) ([]obj
 }
 
 func (s hiddenStore) ListUploads(ctx context.Context, prefix object.Path) ([]object.PendingUpload, error) {
-	uploads, err := s.client.ListUploads(ctx, prefix)
+	uploads, err := s.client.ListConfirmedUploads(ctx, prefix)
 	return slices.DeleteFunc(uploads, func(upload object.PendingUpload) bool { return s.isUnlisted(upload.Path) }), err
 }
 

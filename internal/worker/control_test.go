@@ -108,6 +108,8 @@ func TestControlObjectsOfOtherClustersAreDenied(t *testing.T) {
 		"control/two/peer-secret": object.ErrAccessDenied, "control/two/ring.json": object.ErrAccessDenied,
 		"control/starting/peer-secret": object.ErrAccessDenied, "other/starting/peer-secret": object.ErrAccessDenied,
 		"other/peer-secret": object.ErrAccessDenied, "other/ring.json": object.ErrAccessDenied,
+		"control/two/policy.json": object.ErrAccessDenied, "control/two/outage-lease": object.ErrAccessDenied,
+		"control/two/join-token-0a1b": object.ErrAccessDenied, "control/data/policy.json": nil,
 		"control/data/ring.json": nil, "control/two/notes": nil, "other/backup/peer-secret.txt": nil,
 	}
 	for _, bucket := range []string{"control", "other"} {

@@ -256,7 +256,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 		Logger: config.Logger,
 	})
 	w.reads = datapath.New(datapath.Config{
-		Cache: w.cache, Store: visible, Owner: w.runtime, Written: written,
+		Cache: w.cache, Store: readPathStore{visible}, Owner: w.runtime, Written: written,
 		Cluster: datapath.NewCluster(w.router, w.mover, w.self.Address), FetchMemoryLimit: w.budget.fetches,
 		SelfCopyChangesVersion: w.selfCopyChangesVersion, Zone: config.Zone, FillsZoneFromStore: config.FillsZoneFromStore,
 	})

@@ -23,8 +23,8 @@ do not count as a reading: a worker that is short of descriptors would otherwise
 
 The unit now reads `/etc/ringcache/keys.toml` itself. Its user is dynamic, so that takes a static group. `systemd-analyze verify` accepts the unit, which was not started.
 
-**Tests.** `TestErrorRevokesOnlyItsOwnTable`, `TestMissingKeysFileRevokesEveryKey`, `TestSystemdUnitReadsTheOriginalKeysFile` and the end of
-`TestChangedKeysFileAppliesToOpenConnections` fail without the fix. Two tests had asserted that a broken file keeps its keys, and now assert that only for the first 10 s
+**Tests.** `TestErrorRevokesOnlyItsOwnTable`, `TestMissingKeysFileRevokesEveryKey` and `TestSystemdUnitReadsTheOriginalKeysFile` failed without the fix.
+`TestChangedKeysFileAppliesToOpenConnections` covers real processes and `status`. Two tests had asserted that a broken file keeps its keys, and now assert that only for the first 10 s
 and for the other tables. The tester's script holds.
 
 **Cost.** A deployment that removed the file after the start now loses its keys. The unit needs the group.

@@ -293,3 +293,26 @@ func TestClusterOnMinIO(t *testing.T) {
 		})
 	})
 }
+
+func TestUploadListingOnMinIOStaysInItsBucket(t *testing.T) {
+	t.Parallel()
+	external := startMinIOServer(t, t.TempDir())
+	direct := storetest.Dial(t, external.Endpoint, external.AccessKeyID, external.Secret)
+	for _, bucket := range []string{localcluster.DefaultBucket, localcluster.ControlBucket, "payroll"} {
+		clustertest.RequireNoError(t, direct.CreateBucket(t.Context(), bucket))
+	}
+	expected := []object.Path{"sample/.hidden", "sample/a", "sample/a/b", "sample/shared"}
+	for _, path := range append([]object.Path{"payroll/dismissals", "payroll/shared"}, expected...) {
+		_, err := direct.CreateUpload(t.Context(), path, object.PutOptions{})
+		clustertest.RequireNoError(t, err)
+	}
+	cluster := clustertest.Start(t, localcluster.Options{ExternalStore: external, WorkerCount: 1})
+	uploads, err := clustertest.DialWorker(t, cluster.Workers[0], cluster.AccessKeyID, cluster.Secret).ListUploads(t.Context(), "sample/")
+	var paths []object.Path
+	for _, upload := range uploads {
+		paths = append(paths, upload.Path)
+	}
+	if slices.Sort(paths); err != nil || !slices.Equal(paths, expected) {
+		t.Errorf("ListUploads returned %q and %v, expected %q", paths, err, expected)
+	}
+}

@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +22,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/timeouts"
+	"github.com/loxbridge/ringcache/internal/worker/prefixpolicy"
 )
 
 // The objects under the control prefix.
@@ -27,6 +30,11 @@ const (
 	DocumentName   = "ring.json"
 	PeerSecretName = "peer-secret"
 )
+
+// IsControlObjectName reports whether workers keep an object of that name under the control prefix. Other clusters deny it to their clients.
+func IsControlObjectName(name string) bool {
+	return slices.Contains([]string{DocumentName, PeerSecretName, OutageLeaseName, prefixpolicy.ObjectName}, name) || strings.HasPrefix(name, joinTokenPrefix)
+}
 
 // maxThrottledRetries take under 400 ms. The control prefix can share its request limit with the data, and a worker
 // whose polls alone fail for a second leaves the ring.
@@ -103,6 +111,9 @@ func (d *DocumentStore) ReadObject(ctx context.Context, name object.Path, knownE
 func (d *DocumentStore) WriteObject(
 	ctx context.Context, name object.Path, data []byte, expectedETag object.ETag,
 ) (object.ETag, error) {
+	if !IsControlObjectName(string(name)) {
+		return object.ETag{}, fmt.Errorf("name %q is unknown to IsControlObjectName, so other clusters would not protect it", name)
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeouts.ControlRequest)
 	defer cancel()
 	conditions := object.WriteConditions{IfNoneMatch: "*"}

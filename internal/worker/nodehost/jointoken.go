@@ -13,9 +13,11 @@ import (
 	"github.com/loxbridge/ringcache/internal/timeouts"
 )
 
+const joinTokenPrefix = "join-token-"
+
 // getJoinTokenName returns the name under the control prefix. There is one token per address, so restarts add no objects.
 func getJoinTokenName(address string) object.Path {
-	return object.Path(fmt.Sprintf("join-token-%x", sha256.Sum256([]byte(address))))
+	return object.Path(fmt.Sprintf("%s%x", joinTokenPrefix, sha256.Sum256([]byte(address))))
 }
 
 func (d *DocumentStore) putJoinToken(ctx context.Context, address string, incarnation ring.Incarnation) error {
