@@ -1,6 +1,9 @@
 package native
 
 import (
+	"cmp"
+	"errors"
+
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -33,6 +36,21 @@ func AuthorizeName(caller *auth.Key, access auth.Access, name object.Path) error
 		return err
 	}
 	return checkAccess(caller.AllowsObject(access, name), caller, name)
+}
+
+// AuthorizeVersion follows the check of read access to path. Any other versionID was given to its reader, but anyone can name
+// "null", which can be a deleted object. So that needs write access, as the trash does, unless it is the current version.
+func AuthorizeVersion(
+	caller *auth.Key, path object.Path, versionID string, queryStore func(object.StoreQuery) (object.StoreAnswer, error),
+) error {
+	if versionID != object.NullVersionID || caller.AllowsObject(auth.Write, path) {
+		return nil
+	}
+	current, err := queryStore(object.StoreQuery{Kind: object.QueryHead, Path: path})
+	if errors.Is(err, object.ErrNotFound) || (err == nil && cmp.Or(current.VersionID, object.NullVersionID) != versionID) {
+		return object.ErrAccessDenied.Withf("access key ID %q has no write grant on %q, which versionId=null needs unless that is the current version", caller.ID, path)
+	}
+	return err
 }
 
 func checkAccess(isAllowed bool, caller *auth.Key, path object.Path) error {

@@ -42,12 +42,20 @@ func (s *Server) registerStoreQuery() {
 		}
 		ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
 		defer cancel()
+		queryStore := func(query object.StoreQuery) (object.StoreAnswer, error) {
+			return QueryStore(ctx, BindService(s.config.Service, caller.GetCaller()), query)
+		}
+		if query.Kind != object.QueryOwner {
+			if err := AuthorizeVersion(caller, query.Path, query.VersionID, queryStore); err != nil {
+				return answer, err
+			}
+		}
 		if query.Kind == object.QueryBytes {
 			if err := buffers.Acquire(ctx, query.Length); err != nil {
 				return answer, object.ErrThrottled.Withf("other reads by versionId have held the worker's buffers for %v", ReadTimeout)
 			}
 			defer buffers.Release(query.Length)
 		}
-		return QueryStore(ctx, BindService(s.config.Service, caller.GetCaller()), query)
+		return queryStore(query)
 	})
 }

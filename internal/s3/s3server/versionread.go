@@ -22,7 +22,9 @@ func (c *call) selectVersion() (string, error) {
 			return "", err
 		}
 	}
-	return versionID, nil
+	return versionID, native.AuthorizeVersion(c.identity.Key, c.request.Path, versionID, func(query object.StoreQuery) (object.StoreAnswer, error) {
+		return c.queryStore("versionId", query)
+	})
 }
 
 // sendVersion answers a HEAD or GET of versionID. partNumber is 0 if the request has none.

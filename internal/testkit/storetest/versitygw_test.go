@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -145,5 +146,43 @@ func checkPartsWithoutChecksums(t *testing.T, cluster *localcluster.Cluster, alg
 	}
 	if !slices.Equal(responses[1], responses[0]) {
 		t.Errorf("the responses have %q, expected the store's %q", responses[1], responses[0])
+	}
+}
+
+func TestReadKeyGetsNullVersionOnlyWhileItIsCurrent(t *testing.T) {
+	t.Parallel()
+	ctx, external := t.Context(), startVersityGateway(t, "--versioning-dir", t.TempDir())
+	for _, bucket := range []string{localcluster.DefaultBucket, localcluster.ControlBucket} {
+		clustertest.RequireNoError(t, storetest.Dial(t, external.Endpoint, external.AccessKeyID, external.Secret).CreateBucket(ctx, bucket))
+	}
+	const keys = "[[key]]\nid = 'reader'\nsecret = 'secret'\nread-only = ['*']\n[[key]]\nid = 'writer'\nsecret = 'secret'\nread-write = ['s3://sample']\n"
+	cluster := clustertest.Start(t, localcluster.Options{
+		ExternalStore: external, WorkerCount: 1, WorkerArguments: []string{"--keys-file", clustertest.WriteTemporaryFile(t, []byte(keys))},
+	})
+	_, direct := dialSessions(t, cluster)
+	for _, key := range []string{"current", "replaced", "deleted"} {
+		direct.Put(key, "personal data")
+	}
+	_, err := newSDKClient(cluster, cluster.StoreEndpoint).PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{
+		Bucket: &cluster.Bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	clustertest.RequireNoError(t, err)
+	direct.Put("replaced", "new")
+	direct.ExpectError("Delete", direct.Backend.Delete(ctx, direct.Path("deleted"), object.MutationOptions{}), nil)
+	for _, keyID := range []string{"reader", "writer"} {
+		cluster.AccessKeyID, cluster.Secret = keyID, "secret"
+		sdk, worker := newSDKClient(cluster, cluster.Workers[0].S3Endpoint), clustertest.DialWorker(t, cluster.Workers[0], keyID, "secret")
+		for _, key := range []string{"current", "replaced", "deleted"} {
+			output, s3Err := sdk.GetObject(ctx, &s3.GetObjectInput{Bucket: &cluster.Bucket, Key: &key, VersionId: new("null")})
+			if s3Err == nil {
+				output.Body.Close()
+			}
+			_, nativeErr := worker.QueryStore(ctx, object.StoreQuery{Kind: object.QueryHead, Path: direct.Path(key), VersionID: "null"})
+			for _, err := range []error{s3Err, nativeErr} {
+				if isAllowed := keyID == "writer" || key == "current"; (err == nil) != isAllowed || (err != nil && !strings.Contains(err.Error(), "AccessDenied")) {
+					t.Errorf("%s reads the null version of %q with the result %v, expected access: %t", keyID, key, err, isAllowed)
+				}
+			}
+		}
 	}
 }
