@@ -65,10 +65,15 @@ func (s *session) findRecentMarker(a *arguments) (message, error) {
 }
 
 // copyObjects takes a flag to skip absent sources, listed markers and pairs.
-// It returns what formatOutcome does.
+// It returns what formatOutcome does. A copy with a commit marker skips no source, because the marker publishes them all.
 func (s *session) copyObjects(a *arguments) (message, error) {
-	mover := transfer.Mover{Client: s.cache, SkipAbsentSources: a.takeFlag(), ListedMarkers: a.takeListedMarkers()}
-	return s.reportOutcome(mover.Copy(s.ctx, a.takePairs()))
+	canSkip, listedMarkers, pairs := a.takeFlag(), a.takeListedMarkers(), a.takePairs()
+	order := transfer.NewMarkerOrder(s.cache)
+	hasMarker := len(listedMarkers) > 0 || slices.ContainsFunc(pairs, func(pair transfer.Pair) bool {
+		return order.GetStage(pair.Source) > 0 || order.GetStage(pair.Destination) > 0
+	})
+	mover := transfer.Mover{Client: s.cache, SkipAbsentSources: canSkip && !hasMarker, ListedMarkers: listedMarkers}
+	return s.reportOutcome(mover.Copy(s.ctx, pairs))
 }
 
 // moveObjects takes listed markers and pairs. It returns what formatOutcome does.

@@ -5,6 +5,7 @@ import os
 from typing import Any
 
 from fsspec import AbstractFileSystem
+from fsspec.implementations.local import make_path_posix
 from fsspec.utils import isfilelike
 
 from ._errors import RingcacheError
@@ -44,6 +45,14 @@ def omit_unmoved_pairs(pairs: list[tuple[str, str]]) -> list[tuple[str, str]]:
                 errno.EINVAL, f"the source has the destinations {source!r} and {destination!r}", source
             )
     return moves
+
+
+def check_outputs_are_inside(destination: str, pairs: list[tuple[str, str]]) -> None:
+    """Refuse a key with "..". Even one that seems to stay inside `destination` leaves it through a symbolic link."""
+    root = make_path_posix(destination).rstrip("/")
+    for source, output in pairs:
+        if ".." in output.removeprefix(root).split("/"):
+            raise ValueError(f"{source!r} would be copied to {output!r}, which can be outside the destination {root!r}")
 
 
 def get_output_name(output: Any) -> str:

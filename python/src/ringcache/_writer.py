@@ -11,7 +11,7 @@ import traceback
 import types
 import warnings
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any, Generic, NoReturn, Protocol, TypeVar
+from typing import TYPE_CHECKING, Any, Generic, NoReturn, Protocol, Self, TypeVar
 
 from fsspec.core import OpenFile
 
@@ -72,6 +72,7 @@ class AtomicWriter(io.BufferedIOBase, Generic[_U]):
     _thread_id = _offset = 0
     # A bare `close` can be cleanup that nothing here recognizes, so the replaced version goes to the trash.
     _retains_replaced = False
+    _check_first_write: Callable[[str, memoryview], None] | None = None
 
     def __init__(self, session: _U, path: str, *, autocommit: bool) -> None:
         self.path = path
@@ -112,11 +113,17 @@ class AtomicWriter(io.BufferedIOBase, Generic[_U]):
         return len(view)
 
     def _write_and_advance(self, session: _U, view: memoryview) -> None:
+        if self._check_first_write is not None and self._offset == 0:
+            self._check_first_write(self.path, view)
         self._write_bytes(session, view)
         self._offset += len(view)
 
     def _close_file(self) -> None:
         io.BufferedIOBase.close(self)
+
+    def __enter__(self) -> Self:
+        self._check_first_write = None  # The block closes the file, also in a function that DuckDB calls.
+        return super().__enter__()
 
     def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None = None, *_: object) -> None:
         if error_type is None:

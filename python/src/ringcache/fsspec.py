@@ -23,6 +23,7 @@ from fsspec.utils import infer_compression
 from ._batches import call_in_batches
 from ._client import Client
 from ._compression import adapt_codecs
+from ._duckdb import check_duckdb_output, is_called_by_duckdb
 from ._errors import VersionChangedError, unwrap_result
 from ._local_cache import adapt_local_caches
 from ._modes import get_binary_mode, get_transfer_mode
@@ -31,6 +32,7 @@ from ._partial_outcome import report_partial_outcome
 from ._path_lists import (
     are_lists,
     check_directories_are_expanded,
+    check_outputs_are_inside,
     convert_path_lists,
     get_output_name,
     omit_unmoved_pairs,
@@ -204,6 +206,8 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if not autocommit:
             check_transaction(self, path, binary_mode)
         file: Any = self._open(path, binary_mode, autocommit is None or autocommit)
+        if (mode, compression) == ("wb", None) and is_called_by_duckdb():
+            file._check_first_write = check_duckdb_output
         if compression is not None:
             file = compr[compression](file, mode=mode[0])
         if "b" not in mode:
@@ -216,10 +220,12 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 raise
         return file
 
-    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **_: Any) -> FileReader | AtomicWriter[Any]:
+    def _open(
+        self, path: str, mode: str = "rb", autocommit: bool = True, listed_version: Version | None = None, **_: Any
+    ) -> FileReader | AtomicWriter[Any]:
         mode = get_binary_mode(mode)
         if mode == "rb":
-            file = self.client.open(path)
+            file = self.client.open(path, listed_version)
             file._is_wrapped = infer_compression(path) is not None  # The program may decompress it.
             file._check_first_read = functools.partial(self._check_first_read, file.version)
             return file
@@ -330,8 +336,11 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def get_file(self, rpath: str, lpath: Any = None, *args: Any, planned_pairs: Any = None, **options: Any) -> None:
         if planned_pairs is None:
             listed = options.pop("listed_markers", {}).get(rpath)
-            if listed is not None and self.client.stat(rpath) != listed:
-                raise _new_rewritten_marker_error(rpath)
+            if listed is not None:
+                self.client.sync(rpath)  # The cache can have the files of a later run, and still the listed marker.
+                if self.client.stat(rpath) != listed:
+                    raise _new_rewritten_marker_error(rpath)
+                options["listed_version"] = listed
             is_new_file = isinstance(lpath, str | os.PathLike) and not os.path.lexists(lpath)
             try:
                 super().get_file(rpath, lpath, *args, **options)
@@ -390,6 +399,8 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             sources = list({source for source, _ in pairs if source.startswith(prefixes)})
             stages = self.client._get_marker_stages(sources)
             markers = {source: stage for source, stage in zip(sources, stages, strict=True) if stage}
+            for directory in self._find_directories([path for path in markers if path not in versions]):
+                del markers[directory]
             previous_stage = max((markers.get(path, 0) for path in unseen), default=0)
             unseen = [path for path in markers if path not in versions]
             if not unseen or listing_count == _MAX_LISTING_COUNT:
@@ -490,6 +501,8 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         pairs, markers = self._list_pairs(
             plan, self._get_listed_prefixes(rpath, lpath, recursive), can_omit_markers=True
         )
+        if isinstance(lpath, str):
+            check_outputs_are_inside(lpath, pairs)
         names = [(source, get_output_name(output)) for source, output in pairs]
         directories = self._find_directories([source for source, _ in names])
         if recursive and are_lists(rpath, lpath):
