@@ -1,6 +1,9 @@
 package object
 
-import "strings"
+import (
+	"errors"
+	"strings"
+)
 
 // Check returns nil, ErrPreconditionFailed or ErrNotModified for an existing version, with S3's precedence:
 // If-Match overrides If-Unmodified-Since, and If-None-Match overrides If-Modified-Since. Only If-None-Match accepts a
@@ -15,6 +18,11 @@ func (c ReadConditions) Check(version Fingerprint) error {
 		return ErrNotModified
 	}
 	return nil
+}
+
+// IsContradictedBy reports whether err, the result of a read under c, says that the version which the client expects is not current.
+func (c ReadConditions) IsContradictedBy(err error) bool {
+	return errors.Is(err, ErrPreconditionFailed) || (c.IfMatch != "" && errors.Is(err, ErrNotFound))
 }
 
 // ValidateETagLists returns ErrInvalidArgument if one of lists cannot be sent to the store as the value of a header.

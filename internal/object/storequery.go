@@ -2,6 +2,7 @@ package object
 
 import (
 	"context"
+	"io"
 	"strings"
 )
 
@@ -32,7 +33,7 @@ var (
 // HeaderVersionID names the version of a response.
 const HeaderVersionID = "x-amz-version-id"
 
-// StoreQuery is a read that neither uses nor changes the cache.
+// StoreQuery is a read that the store answers. A cache syncs Path if the answer can show a later version than its own.
 type StoreQuery struct {
 	Kind           QueryKind
 	Path           Path
@@ -80,9 +81,17 @@ type StoreAnswer struct {
 	Part      PartExtent   `cbor:",omitzero"`
 	Data      []byte       `cbor:",omitempty"`
 	Elements  []XMLElement `cbor:",omitempty"`
+	// IsCurrent means that a cache has the version of StoreQuery.VersionID as the current one of its path.
+	IsCurrent bool `cbor:",omitzero"`
 }
 
 // StoreQuerier answers each query with one store request. The store client, the emulator and a cache implement it beside Backend.
 type StoreQuerier interface {
 	QueryStore(ctx context.Context, query StoreQuery) (StoreAnswer, error)
+}
+
+// VersionOpener reads a range of a known version from a cache, without a lookup of its path. The reader fails with
+// ErrVersionChanged if that version is neither cached nor current in the store.
+type VersionOpener interface {
+	OpenVersion(ctx context.Context, path Path, version Fingerprint, offset, length int64) io.ReadCloser
 }

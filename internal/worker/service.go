@@ -35,16 +35,9 @@ func (s *service) SyncPrefix(ctx context.Context, prefix object.Path) error {
 	return s.worker.runtime.SyncPrefixFor(ctx, s.caller, prefix)
 }
 
+// ReadChecksum needs no sync, because its result is served only with the equal version of a strict read.
 func (s *service) ReadChecksum(ctx context.Context, path object.Path) (object.VersionChecksum, error) {
 	return s.worker.getVisibleStore(s.caller).ReadChecksum(ctx, path)
-}
-
-func (s *service) QueryStore(ctx context.Context, query object.StoreQuery) (object.StoreAnswer, error) {
-	return s.worker.getVisibleStore(s.caller).QueryStore(ctx, query)
-}
-
-func (s *service) CheckChangeInPlace(ctx context.Context, path object.Path) error {
-	return s.worker.getVisibleStore(s.caller).CheckChangeInPlace(ctx, path)
 }
 
 func (w *worker) getVisibleStore(caller object.Caller) hiddenStore {

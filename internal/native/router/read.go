@@ -69,7 +69,7 @@ func (r *Router) Get(ctx context.Context, path object.Path, options object.GetOp
 		switch {
 		case err == nil:
 			return result, nil
-		case errors.Is(err, object.ErrPreconditionFailed) && !isSynced:
+		case options.Conditions.IsContradictedBy(err) && !isSynced:
 			// The caller may know a direct write that the cache has not seen yet.
 			isSynced, err = true, r.Sync(ctx, path)
 			if err != nil {

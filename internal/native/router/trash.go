@@ -40,6 +40,9 @@ func (r *Router) RestoreFromTrash(ctx context.Context, request native.RestoreReq
 		}
 		return err
 	})
+	if errors.Is(err, object.ErrPreconditionFailed) { // That shows a change of the destination, which later reads must see.
+		err = cmp.Or(r.Sync(ctx, request.Destination), err)
+	}
 	if firstErr == nil {
 		return etag, err
 	}

@@ -82,21 +82,9 @@ func (r *Router) Put(ctx context.Context, path object.Path, body object.Body, op
 func (r *Router) Copy(
 	ctx context.Context, path object.Path, source object.CopySource, options object.CopyOptions,
 ) (object.Fingerprint, error) {
-	version, err := mutatePath(ctx, r, path, options.Confirmer, nil, func(service native.Service) (object.Fingerprint, error) {
+	return mutatePath(ctx, r, path, options.Confirmer, nil, func(service native.Service) (object.Fingerprint, error) {
 		return service.Copy(ctx, path, source, options)
 	})
-	return version, r.syncRejectedSource(ctx, &source, err)
-}
-
-// syncRejectedSource returns the error of a copy. If that shows that the source has changed, it first syncs the source,
-// so that the client's next attempt does not start from the same cached version.
-func (r *Router) syncRejectedSource(ctx context.Context, source *object.CopySource, err error) error {
-	if errors.Is(err, object.ErrNotFound) || (errors.Is(err, object.ErrPreconditionFailed) && source.Conditions != (object.ReadConditions{})) {
-		if syncErr := r.Sync(ctx, source.Path); syncErr != nil {
-			return object.ErrUnavailable.Withf("the store rejected the copy, and its source could not be synced: %v", syncErr)
-		}
-	}
-	return err
 }
 
 // Delete implements object.Writer.
@@ -118,10 +106,6 @@ func (r *Router) CreateUpload(ctx context.Context, path object.Path, options obj
 		uploadID, err = service.CreateUpload(ctx, path, options)
 		return err
 	})
-	if options.KeepsMetadata {
-		replaced := object.CopySource{Path: path, Conditions: object.ReadConditions{IfMatch: options.Conditions.IfMatch}}
-		err = r.syncRejectedSource(ctx, &replaced, err)
-	}
 	return uploadID, err
 }
 
@@ -129,10 +113,9 @@ func (r *Router) CreateUpload(ctx context.Context, path object.Path, options obj
 func (r *Router) UploadPartCopy(
 	ctx context.Context, upload object.Upload, partNumber int, source object.CopySource,
 ) (object.Fingerprint, error) {
-	version, err := callAnywhere(ctx, r, nil, func(service native.Service) (object.Fingerprint, error) {
+	return callAnywhere(ctx, r, nil, func(service native.Service) (object.Fingerprint, error) {
 		return service.UploadPartCopy(ctx, upload, partNumber, source)
 	})
-	return version, r.syncRejectedSource(ctx, &source, err)
 }
 
 // CompleteUpload implements object.Writer.

@@ -1,11 +1,9 @@
 package s3server
 
 import (
-	"errors"
 	"net/http"
 	"strings"
 
-	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -34,11 +32,6 @@ func (c *call) getObjectAttributes(path object.Path) error {
 		Kind: object.QueryAttributes, Path: path, VersionID: versionID, Names: strings.Join(names, ","),
 		MaxParts: c.request.Headers.Get(maxPartsHeader), PartMarker: c.request.Headers.Get(partMarkerHeader),
 	})
-	if versionID == "" && (err == nil || errors.Is(err, object.ErrNotFound)) {
-		if err := c.adoptVersion(path, answer.Info.Fingerprint); err != nil {
-			return err
-		}
-	}
 	if err != nil {
 		return err
 	}
@@ -61,23 +54,4 @@ func (c *call) getObjectAttributes(path object.Path) error {
 	}
 	c.endDocument("GetObjectAttributesResponse")
 	return nil
-}
-
-// adoptVersion precedes a response with found, the store's current version of path without its size. No later read may return an
-// earlier one (P2), and a commit marker must follow its directory (P6), which the cache's own lookup ensures.
-func (c *call) adoptVersion(path object.Path, found object.Fingerprint) error {
-	if c.syncer == nil {
-		return nil
-	}
-	c.connectionInfo.reader = native.Reader{}
-	cached, err := c.backend.Head(c.ctx, path)
-	if isKnown := err == nil || errors.Is(err, object.ErrNotFound); isKnown && (cached.ETag != found.ETag || cached.LastModified != found.LastModified) {
-		if err = c.syncer.Sync(c.ctx, path); err == nil {
-			_, err = c.backend.Head(c.ctx, path)
-		}
-	}
-	if errors.Is(err, object.ErrNotFound) {
-		return nil
-	}
-	return err
 }

@@ -13,7 +13,7 @@ import (
 
 // QueryStore has the version "old" of every path, and any other with the cached content. It accepts every owner but "other".
 func (b argumentBackend) QueryStore(_ context.Context, query object.StoreQuery) (object.StoreAnswer, error) {
-	answer, content := object.StoreAnswer{Info: testInfo}, "0123456789"
+	answer, content := object.StoreAnswer{Info: testInfo, IsCurrent: query.VersionID != "old"}, "0123456789"
 	if query.VersionID == "old" {
 		answer.Info.ETag, content = object.ParseETag("old"), "abcdefghij"
 	}
@@ -26,22 +26,20 @@ func (b argumentBackend) QueryStore(_ context.Context, query object.StoreQuery) 
 // cutBackend loses the cached version after four bytes.
 type cutBackend struct{ argumentBackend }
 
-func (b cutBackend) Get(ctx context.Context, path object.Path, options object.GetOptions) (object.GetResult, error) {
-	result, err := b.argumentBackend.Get(ctx, path, options)
-	result.Body = io.NopCloser(io.MultiReader(io.LimitReader(result.Body, 4), iotest.ErrReader(object.ErrVersionChanged)))
-	_ = b.recordCall("Get")
-	return result, err
+func (b cutBackend) OpenVersion(context.Context, object.Path, object.Fingerprint, int64, int64) io.ReadCloser {
+	_ = b.recordCall("OpenVersion")
+	return io.NopCloser(io.MultiReader(strings.NewReader("0123"), iotest.ErrReader(object.ErrVersionChanged)))
 }
 
-func TestReadByVersionIDLeavesTheCacheAlone(t *testing.T) {
+func TestReadByVersionIDTakesOnlyTheCurrentVersionFromTheCache(t *testing.T) {
 	backend := &recordingBackend{}
 	server := startServer(t, Config{Backend: cutBackend{argumentBackend{backend}}})
 	expectText(t, "an earlier version", server.sendRequest(scopedKey, "GET /bucket/read/a?versionId=old", "", "range: bytes=1-3"),
 		"status 206", "X-Amz-Version-Id: old", `Etag: "old"`, "body:bcd;")
-	expectText(t, "its calls", backend.takeCalls(), "QueryStore", "!Sync", "!Get")
+	expectText(t, "its calls", backend.takeCalls(), "QueryStore", "!Sync", "!OpenVersion")
 	expectText(t, "the current version, overwritten during the read", server.sendRequest(scopedKey, "GET /bucket/read/a?versionId=new", ""),
 		"status 200", "body:0123456789; error: <nil>")
-	expectText(t, "its calls", backend.takeCalls(), "Get; QueryStore", "!Sync")
+	expectText(t, "its calls", backend.takeCalls(), "OpenVersion; QueryStore", "!Sync")
 	for requestLine, status := range map[string]string{
 		"GET /bucket/hidden?versionId=old": "403", "HEAD /bucket/hidden?versionId=old": "403", "GET /bucket/hidden?attributes&versionId=old": "403",
 		"GET /bucket/read/../hidden?versionId=old": "403", "GET /bucket/read/a?versionId=../../hidden/old": "400", "GET /bucket/read/a?versionId=": "400",

@@ -67,7 +67,7 @@ func (c *call) sendHead(path object.Path, options object.GetOptions, part *locat
 // headAndRecheck asks the store before a condition fails.
 func (c *call) headAndRecheck(path object.Path, conditions *object.ReadConditions) (object.Info, error) {
 	info, err := c.headWithConditions(path, conditions)
-	if errors.Is(err, object.ErrPreconditionFailed) && c.syncer != nil {
+	if conditions.IsContradictedBy(err) && c.syncer != nil {
 		// The client may have its ETag from a direct write that the cache has not seen yet.
 		if err = c.syncer.Sync(c.ctx, path); err == nil {
 			info, err = c.headWithConditions(path, conditions)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 
-	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -59,7 +58,8 @@ func (c *call) sendVersion(path object.Path, versionID string, partNumber int, o
 	if err := c.writeObjectHeader(&result, options.Range.IsSet, &extras); err != nil {
 		return err
 	}
-	if body := c.openCachedBytes(path, &result); body != nil {
+	if opener, ok := c.backend.(object.VersionOpener); ok && answer.IsCurrent {
+		body := opener.OpenVersion(c.ctx, path, result.Fingerprint, result.Offset, result.Length)
 		c.sentSize, err = io.Copy(c.exchange, body)
 		body.Close()
 	}
@@ -90,23 +90,4 @@ func (c *call) sendStoreBytes(query object.StoreQuery) error {
 	count, err := c.exchange.Write(answer.Data)
 	c.sentSize += int64(count)
 	return err
-}
-
-// openCachedBytes returns nil unless the path's current version has the content of version. It sends no condition, whose
-// failure would sync the path.
-func (c *call) openCachedBytes(path object.Path, version *object.GetResult) io.ReadCloser {
-	hasContent := func(info *object.Info) bool { return info.ETag == version.ETag && info.Size == version.Size }
-	c.connectionInfo.reader = native.Reader{} // The client's other reads of the path do not build on this one.
-	if current, err := c.backend.Head(c.ctx, path); err != nil || !hasContent(&current) {
-		return nil
-	}
-	result, err := c.backend.Get(c.ctx, path, object.GetOptions{Range: object.Range{IsSet: true, Offset: version.Offset, Length: version.Length}})
-	if err != nil {
-		return nil
-	}
-	if !hasContent(&result.Info) {
-		result.Body.Close()
-		return nil
-	}
-	return result.Body
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/loxbridge/ringcache/internal/auth"
-	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
@@ -14,7 +13,7 @@ import (
 // guessVersion returns the version of path that is worth prefetching, or zero. Its store request bypasses the owner and leaves
 // no record, so the first lookup of path still asks the store (P6). The result must not be served.
 func (s *Service) guessVersion(ctx context.Context, caller object.Caller, path object.Path) (object.Fingerprint, error) {
-	if version, _, ok := s.owner.TryLookup(path, clock.Now()); ok {
+	if version, _, _ := s.owner.Peek(ctx, path); version.Exists() { // A lookup would renew a cached absence.
 		return version, nil
 	}
 	if version, ok := s.cache.Peek(blockcache.Key{Path: path}); ok {

@@ -148,6 +148,11 @@ func (c *testCluster) TryLookup(path object.Path, _ clock.Time) (object.Fingerpr
 	return object.Fingerprint{}, 0, false
 }
 
+func (c *testCluster) Peek(_ context.Context, path object.Path) (object.Fingerprint, bool, error) {
+	version, _, isKnown := c.TryLookup(path, 0)
+	return version, isKnown, nil
+}
+
 func (c *testCluster) Lookup(
 	ctx context.Context, caller object.Caller, path object.Path, hint *scheduler.ObserveHint,
 ) (object.Fingerprint, object.StorageClass, scheduler.Payload, error) {

@@ -53,6 +53,8 @@ type Owner interface {
 	Prefetch(paths cpucache.Batch)
 	// TryLookup neither blocks nor allocates.
 	TryLookup(path object.Path, now clock.Time) (version object.Fingerprint, class object.StorageClass, ok bool)
+	// Peek is native.MetadataService.Peek. Unlike a lookup, it leaves no record.
+	Peek(ctx context.Context, path object.Path) (version object.Fingerprint, isKnown bool, err error)
 	// Lookup answers a strict caller only from a store request that starts after the call.
 	// It passes hint to Service.Observe if it needs a store request. It returns the payload of that observation
 	// only if the call arrived before the observation started, and version is the observed one.
