@@ -28,7 +28,7 @@ func TestPreviousFormatIsAcceptedOnceItsWorkersHaveStopped(t *testing.T) {
 		{1, earlier, "runs an earlier release"},
 		{2, earlier, "runs an earlier release"},
 		{3, earlier, "runs an earlier release"},
-		{4, earlier, earlier + " runs an earlier release (ring format 4 and protocol version 2, expected 6 and 5)"},
+		{4, earlier, earlier + " runs an earlier release (ring format 4 and protocol version 2, expected 6 and 6)"},
 		{0, current, "format_version is 0"},
 		{ring.FormatVersion, earlier, ""},
 		{ring.FormatVersion + 1, current, fmt.Sprint("format_version is ", ring.FormatVersion+1)},
