@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
