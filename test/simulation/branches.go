@@ -24,7 +24,7 @@ var observedBranches = []string{
 	"ended: drained", "ended: drained before joining", "ended: the drain timed out", "ended: removed from the ring by another worker",
 	"ended: the ring document was deleted", "ended: the ring document has another cluster id",
 	"ended: the store is unreachable from this worker",
-	"write_published_by_marker", "restore_published", "first_listing_checked", "strict_checked", "attributes_outlasted_record",
+	"write_published_by_marker", "restore_published", "first_listing_checked", "later_page_checked", "strict_checked", "attributes_outlasted_record",
 	"attributes_handed_over", "transient_write_undone", "rejection_checked",
 	"page_at_view_server", "request_redirected", "stat_at_view_server",
 	"page_hit", "mutation_rejected", "delete_skipped", "trash_copied", "trash_source_changed", "write_applied_late",

@@ -144,6 +144,21 @@ func TestScriptShortRuleInsideAPageEndsIt(t *testing.T) {
 	}
 }
 
+// The oracle checks that each listing has the directory of the new file.
+func TestScriptShortRuleAddsItsDirectoryToItsAncestors(t *testing.T) {
+	for _, staleness := range []time.Duration{0, time.Second} {
+		for _, ruled := range []string{"live/", "deep/live/"} {
+			s := newRuleScript(t)
+			k, parent := s.addKey(s.directory+ruled+"a"), newQuery(s.directory, "/")
+			s.setRules(newRule(s.directory+ruled, staleness))
+			s.list(parent)
+			s.putDirectly(k)
+			s.wait(staleness + time.Millisecond)
+			s.list(parent)
+		}
+	}
+}
+
 func TestScriptStrictRuleBypassesAttributes(t *testing.T) {
 	s := newRuleScript(t)
 	s.setRules(newRule(s.directory, 0))

@@ -96,20 +96,26 @@ func (vs *viewServer) grantExtension(v *view, status *viewStatus, now clock.Time
 	}
 }
 
-// exceedsShortRule reports whether v is too old for a name of the query in names. A rule that is wholly below a common prefix
-// applies to none (R19).
-func (vs *viewServer) exceedsShortRule(v *view, query object.Query, names span.Span, now clock.Time) bool {
+// exceedsShortRule reports whether v is too old for a name of found, its slice for request. A rule that is wholly below a common
+// prefix applies only if the slice lacks that prefix, since a new file there changes no other (R19).
+func (vs *viewServer) exceedsShortRule(v *view, request *sliceRequest, found *slice, now clock.Time) bool {
 	if vs.rules == nil {
 		return false
 	}
-	for _, rule := range getRuleRanges(vs.rules, names) {
+	var listed object.Entry
+	query, rest := request.Query, found.Entries
+	for _, rule := range getRuleRanges(vs.rules, span.New(request.Position, found.End)) {
 		if !vs.isShort(rule) || now.Sub(vs.getStartTime(v.expiresAt)) < vs.getStaleness(rule) {
 			continue
 		}
 		if len(rule.Prefix) <= len(query.Prefix) {
 			return true
 		}
-		if _, isBelowPrefix := query.GetName(rule.Prefix.Key()); !isBelowPrefix {
+		name, isBelowPrefix := query.GetName(rule.Prefix.Key())
+		for hasEntry := true; hasEntry && listed.Key < name; {
+			rest, hasEntry = rest.DecodeFirst(&listed)
+		}
+		if !isBelowPrefix || (listed.Key != name && !slices.Contains(found.DirtyPrefixes, name)) {
 			return true
 		}
 	}

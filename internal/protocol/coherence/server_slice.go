@@ -145,7 +145,7 @@ func (vs *viewServer) readCachedSlice(v *view, request *sliceRequest, now clock.
 	}
 	found := v.cutSlice(request, v.snapshot, v.dirty)
 	if float64(len(found.DirtyKeys))+policy.ListCost*float64(len(found.DirtyPrefixes)) > policy.MaxDirtyCost ||
-		vs.exceedsShortRule(v, request.Query, span.New(request.Position, found.End), now) { // R19
+		vs.exceedsShortRule(v, request, &found, now) { // R19
 		return slice{Outcome: sliceStale}
 	}
 	if found.End == request.Position {
