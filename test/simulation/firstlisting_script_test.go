@@ -144,3 +144,50 @@ func TestScriptShortViewDoesNotEndARepeatedListing(t *testing.T) {
 		}
 	}
 }
+
+// A view of the directory that no client has asked for precedes the upload. The oracle checks every page of the first listing.
+func TestScriptLaterPageOfFirstListingIgnoresAnInternalView(t *testing.T) {
+	listInternally := func(s *script, delimiter string, maxKeys int) {
+		request := newQuery("d/", delimiter)
+		request.MaxKeys, request.IsInternal = maxKeys, true
+		s.list(request)
+	}
+	for name, openView := range map[string]func(s *script){
+		"one page": func(s *script) { listInternally(s, "/", 1) },
+		"several pages": func(s *script) {
+			s.addFiles("d/x", 5*object.StorePageSize)
+			listInternally(s, "", object.StorePageSize)
+		},
+		"dirty common prefix": func(s *script) {
+			s.list(newQuery("", "/"))
+			s.putThrough(s.addKey("d/b"))
+			s.deleteThrough(s.addKey("d/c"))
+			s.list(newQuery("", "/"))
+			s.expectBranch("common_prefix_resolved")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, 3)
+			s.putDirectly(s.addKey("d/a"))
+			openView(s)
+			s.wait(time.Second)
+			s.addFiles("d/f", object.StorePageSize)
+			s.addFiles("d/x3", 10)
+			s.addFiles("d/z", 10)
+			s.wait(time.Millisecond)
+			s.list(newQuery("d/", ""))
+			s.expectBranch("later_page_checked")
+		})
+	}
+}
+
+func (s *script) addFiles(prefix string, count int) {
+	keys := make([]string, count)
+	for index := range keys {
+		keys[index] = fmt.Sprintf("%s%04d", prefix, index)
+	}
+	s.addKeys(keys...)
+	for _, key := range keys {
+		s.putDirectly(s.store.searchKeys(key)[0])
+	}
+}

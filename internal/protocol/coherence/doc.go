@@ -73,7 +73,8 @@
 //     worker's internal listing does not count as one. A cached page may answer it if a LIST that started during the
 //     request has returned exactly that page, as all of the directory. A page is repeated only with the same delimiter,
 //     only as far as the store has listed it, and only to the end of a view of its own listing. Its other slices are read
-//     like those of a later page. So is a page with a start-after, which is how ListObjects (version 1) continues.
+//     like those of a later page. So is a page with a start-after, which is how ListObjects (version 1) continues. A later
+//     page asks the store unless a view has only old files from there on, or is that of a client's listing of the directory.
 //   - R14 Commit marker. Whatever its age, a marker's version is dirty in every view, and no owner or page serves it,
 //     until the home of the marker's directory has confirmed it. For a version that it has not, the home syncs the
 //     directory, and records it once no further write can get that fingerprint. While it has the record, it shares the
@@ -109,7 +110,7 @@
 //     present path that is no commit marker. An absence and attributes come only from the owner. A redirect names the
 //     server of a watch, and is only a hint.
 //   - R19 Lifetime. Whoever serves a version checks the age of its source against the path's rule in its own epoch. A short
-//     rule replaces the staleness everywhere, and in a slice unless it is wholly below a common prefix. A long rule extends
+//     rule replaces the staleness everywhere, and in a slice unless it is wholly below a listed common prefix. A long rule extends
 //     only a client's lookup of an existing path that is no commit marker. An extended source is revoked like any other, and
 //     an extended entry keeps its registration. R15 and R17 use the path's lifetime.
 //   - R21 Extension. A renewal extends a replica by at most the default staleness, so R9 and R11 keep their times. A view

@@ -90,6 +90,9 @@ type pageRead struct {
 // bypassesViews reports whether only LISTs that start during the request may answer r (R13, R18).
 func (r *pageRead) bypassesViews() bool { return r.needsStore || r.isStrict }
 
+// isRecorded reports whether r counts as a client's listing (R13). Any other causes no read-ahead, whose views would count too.
+func (r *pageRead) isRecorded() bool { return r.isClient && !r.isInternal }
+
 func (pr *pageReader) readPage(request object.ListRequest, priority scheduler.Priority, done func(object.ListPage, error)) (cancel func()) {
 	b, err := pr.newPageBuilder(&request)
 	if err == nil && pr.network.IsOwnedElsewhere(b.query.HashSection(b.cursor.SectionStart)) {
@@ -238,7 +241,7 @@ func (r *pageRead) limitRepetition(found *slice) {
 
 // recordListedPage makes later requests for the page of r repeated ones up to end, if r is a client's (R13).
 func (pr *pageReader) recordListedPage(r *pageRead, end object.Path, now clock.Time) {
-	if r.isClient && !r.isInternal {
+	if r.isRecorded() {
 		pr.extendListedPage(r.start.getKey(), end, now)
 	}
 }
@@ -343,12 +346,12 @@ func (pr *pageReader) readSliceFromStore(r *pageRead) {
 			plan.End = pr.viewServer.findSectionEnd(plan.Section, policy.ListingView)
 		}
 		pr.viewServer.evictForView(estimateViewBytes(&plan), true)
-		v = pr.viewServer.openView(&OpenRequest{Plan: plan}, r.priority)
+		v = pr.viewServer.openView(&OpenRequest{Plan: plan, IsInternal: !r.isRecorded()}, r.priority)
 	} else if v.update == nil {
 		pr.viewServer.refreshView(v, r.priority)
 	}
 	u := v.update
-	if u.clientCount == 0 && r.hasToken && !r.isStrict {
+	if u.clientCount == 0 && r.hasToken && !r.isStrict && r.isRecorded() {
 		pr.planner.RecordProgress(v.Query, v.Start, true)
 	}
 	waitingSince := pr.network.Now()
@@ -371,6 +374,7 @@ func (pr *pageReader) readSliceFromStore(r *pageRead) {
 			return
 		}
 		pr.recordListedPage(r, v.bounds.End, now)
+		v.IsInternal = v.IsInternal && !r.isRecorded()
 		r.needsStore = !r.isRepeated && r.start.position == r.query.Prefix
 		if r.isClient && !r.isStrict && !r.isWalk && v.Start == "" && v.End == "" && u.clientCount == 1 {
 			pr.planner.RecordMiss(r.query.Prefix, ListingMiss)

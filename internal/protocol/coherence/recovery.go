@@ -174,7 +174,7 @@ func (d *recoveryDriver) reopenOrphanedView(w *watch) {
 		return
 	}
 	d.network.CountEvent("view_reopened")
-	request := &OpenRequest{Plan: d.sharer.planRelisting(w), Kind: w.Kind, IsReplacement: true, IsPrefetched: reopening.IsPrefetched}
+	request := &OpenRequest{Plan: d.sharer.planRelisting(w), Kind: w.Kind, IsInternal: w.IsInternal, IsReplacement: true, IsPrefetched: reopening.IsPrefetched}
 	d.network.AfterFunc(reopening.Delay, func() {
 		if d.sharer.hasReplacement(w) { // as after a drain
 			d.plan.FinishReopening()

@@ -15,9 +15,9 @@ import (
 // OpenRequest asks for a view for which no client waits.
 type OpenRequest struct {
 	Plan
-	// Kind and IsPrefetched are as in ViewInfo.
-	Kind         policy.ViewKind
-	IsPrefetched bool
+	// Kind, IsInternal and IsPrefetched are as in ViewInfo.
+	Kind                     policy.ViewKind
+	IsInternal, IsPrefetched bool
 	// IsReplacement means that the view takes over from existing ones. Otherwise an existing view at Start is used.
 	IsReplacement bool
 	// IsLikelySparse means that the view is a probe whose predecessors were not worth their LISTs.

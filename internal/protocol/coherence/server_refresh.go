@@ -254,7 +254,7 @@ func (vs *viewServer) retireView(v *view) {
 // v, which then closes.
 func (vs *viewServer) replaceView(v *view, s *snapshot) {
 	vs.retireView(v)
-	request := &OpenRequest{Plan: vs.planRefresh(v.Section, s, false), Kind: v.Kind, IsReplacement: true, ListCost: v.listCost}
+	request := &OpenRequest{Plan: vs.planRefresh(v.Section, s, false), Kind: v.Kind, IsInternal: v.IsInternal, IsReplacement: true, ListCost: v.listCost}
 	request.PredictedMisses, request.IsPrefetched = v.missRate.PredictMisses(vs.network.Now()), v.getPolicy().ExpectsLookups && vs.isPrefetched(v)
 	vs.requestView(request, func(_ *OpenReply, err error) {
 		if err != nil && v.snapshot == s {

@@ -121,7 +121,7 @@ func (vs *viewServer) recordPageUse(v *view, request *sliceRequest, isStalled bo
 	now, key := vs.network.Now(), pageKey{request.Query, request.Position}
 	if v.countedPages == nil || now.Sub(v.countedSince) > vs.timing.ListingInterval {
 		v.countedPages, v.countedSince = map[pageKey]bool{}, now
-		if v.belongsTo(request.Query) && v.Start != "" {
+		if v.belongsTo(request.Query) && v.Start != "" && !v.IsInternal {
 			vs.planner.RecordProgress(v.Query, v.Start, isStalled)
 		}
 	}
@@ -165,13 +165,13 @@ func (vs *viewServer) readCachedSlice(v *view, request *sliceRequest, now clock.
 	return found
 }
 
-// mayAnswerFirstListing is R13 for directories. A later page may also come from the views of its own listing.
+// mayAnswerFirstListing is R13 for directories. A later page may also come from the views of its clients' listings.
 func (v *view) mayAnswerFirstListing(request *sliceRequest) bool {
 	rest := span.New(request.Position, span.OfPrefix(request.Query.Prefix).End)
 	if request.Position == request.Query.Prefix {
 		return v.extent.Covers(rest) && v.snapshot.hasOnlyOldFiles(rest) && (v.dirty.Covers(rest) || !v.dirty.Overlaps(rest))
 	}
-	isOwnListing := v.Prefix == request.Query.Prefix && v.Kind == policy.ListingView
+	isOwnListing := v.Prefix == request.Query.Prefix && v.Kind == policy.ListingView && !v.IsInternal
 	return isOwnListing || v.snapshot.hasOnlyOldFiles(rest)
 }
 

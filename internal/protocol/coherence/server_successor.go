@@ -88,7 +88,7 @@ func (vs *viewServer) handOverViews(done func()) {
 	finish := peer.Join(len(listed), func(error) { done() })
 	for _, v := range listed {
 		vs.network.CountEvent("view_moved")
-		request := &OpenRequest{Plan: vs.planRefresh(v.Section, v.snapshot, true), Kind: v.Kind, IsReplacement: true, ListCost: v.listCost}
+		request := &OpenRequest{Plan: vs.planRefresh(v.Section, v.snapshot, true), Kind: v.Kind, IsInternal: v.IsInternal, IsReplacement: true, ListCost: v.listCost}
 		request.PredictedMisses = v.missRate.PredictMisses(now)
 		OpenMethod.Call(vs.network, vs.findSuccessors(v)[0], request, now.Add(vs.timing.MaxWait), func(*OpenReply, error) { finish(nil) })
 	}

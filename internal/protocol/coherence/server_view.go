@@ -73,7 +73,7 @@ var errViewReplaced = errors.New("the view is being replaced")
 func (vs *viewServer) openView(request *OpenRequest, priority scheduler.Priority) *view {
 	vs.lastSequence++
 	info := ViewInfo{Server: vs.network.GetSelf(), Sequence: vs.lastSequence, Section: request.Section}
-	info.Kind, info.IsPrefetched = request.Kind, request.IsPrefetched
+	info.Kind, info.IsInternal, info.IsPrefetched = request.Kind, request.IsInternal, request.IsPrefetched
 	v := &view{
 		coverage: newCoverage(info), registration: vs.sharer.retainRegistration(getDirectory(info.Prefix)),
 		viewUsage: vs.newViewUsage(request),

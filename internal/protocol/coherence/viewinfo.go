@@ -22,6 +22,8 @@ type ViewInfo struct {
 	Sequence uint64
 	object.Section
 	Kind policy.ViewKind `cbor:",omitempty"`
+	// IsInternal means that the view was opened for a listing that is no client's, and that none has listed it since (R13).
+	IsInternal bool `cbor:",omitempty"`
 	// IsPrefetched means that the owners should fetch their partitions before a miss does.
 	IsPrefetched bool `cbor:",omitempty"`
 	// HasExtent means that End is final and that the following fields are set. Otherwise the section contains the extent.
@@ -32,7 +34,7 @@ type ViewInfo struct {
 
 // getPublished returns what a home records of the view.
 func (info *ViewInfo) getPublished() ViewInfo {
-	return ViewInfo{Server: info.Server, Sequence: info.Sequence, Section: info.Section, Kind: info.Kind}
+	return ViewInfo{Server: info.Server, Sequence: info.Sequence, Section: info.Section, Kind: info.Kind, IsInternal: info.IsInternal}
 }
 
 func (info *ViewInfo) getPolicy() policy.ViewPolicy { return info.Kind.GetPolicy() }
