@@ -1,4 +1,4 @@
-// Package layering checks rules for the whole source tree: the directions of imports, and the form of conditions.
+// Package layering checks rules for the whole source tree: the directions of imports, the callers of lookups, and the form of conditions.
 package layering
 
 import (

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 func TestScriptInternalListingIsNotTheFirstListing(t *testing.T) {
@@ -190,4 +191,23 @@ func (s *script) addFiles(prefix string, count int) {
 	for _, key := range keys {
 		s.putDirectly(s.store.searchKeys(key)[0])
 	}
+}
+
+// The view of the parent has only old files after the first page, so it answers the later ones without the store.
+func TestKnownIssueLaterPageAmongOldFilesOmitsANewOne(t *testing.T) {
+	s := newScript(t, 3)
+	s.addFiles("d/old", 2*object.StorePageSize)
+	for _, k := range s.store.keys {
+		k.versions[1].LastModified = 1
+	}
+	s.putDirectly(s.addKey("d/a"))
+	s.list(newQuery("", ""))
+	s.putDirectly(s.addKey("d/z"))
+	s.wait(time.Millisecond)
+	position := s.readPage(newListingPosition(newQuery("d/", "")))
+	s.expectBranch("first_listing_checked")
+	for position.request.Token != "" {
+		position = s.readPage(position)
+	}
+	knownissue.Check(t, position.lastName == "d/z", "every page of the first listing of a new directory has its new files, also among old ones")
 }
