@@ -14,6 +14,9 @@ const MaxKeyLength = 1024
 // MaxBucketLength is the limit on the length of a bucket name, in bytes.
 const MaxBucketLength = 255
 
+// CopyRecordPrefix starts the names of the records of multipart copies, under a control prefix.
+const CopyRecordPrefix = "multipart-copy-"
+
 // Path is "bucket/key". The key is opaque bytes and is never cleaned. A Path can also be a prefix, whose key may be empty.
 type Path string
 

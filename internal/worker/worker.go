@@ -263,6 +263,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 	w.closers = append(w.closers, w.cache.Close, w.router.Close, w.mover.Close, messenger.Close, w.reads.Close, written.Close, w.runtime.Close)
 	cluster := writethrough.Cluster{Router: w.router, Local: writer}
 	guarded := readguard.NewOwner(cluster, w.reads, w.budget.guard/2)
+	guarded.Copies = w.getCopyRecords()
 	*local = service{
 		ReadService: guarded, CachedService: guarded, CopyService: w.reads, MetadataService: w.reads.WrapMetadata(w.runtime), Writer: writer, Catalog: visible,
 		worker: w, writer: writer,
@@ -291,6 +292,10 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 		Guard:             readguard.New(cluster, guarded, w.budget.guard/2),
 	})
 	return nil
+}
+
+func (w *worker) getCopyRecords() readguard.CopyRecords {
+	return readguard.CopyRecords{Store: w.store, Control: w.config.Control}
 }
 
 // disconnectDepartedPeers closes the connections to workers that have left, once a draining one no longer needs them.
@@ -325,6 +330,10 @@ func (w *worker) serve(ctx context.Context) error {
 		})
 	}
 	group.Go(func() error { w.balanceMemory(groupContext); return nil })
+	group.Go(func() error {
+		w.getCopyRecords().SweepPeriodically(groupContext, w.router.IsOwner, w.config.Logger)
+		return nil
+	})
 	group.Go(func() error { w.followStoreKey(groupContext); return nil })
 	group.Go(func() error { return WatchCertificate(groupContext, w.config.CertificateExpiry) })
 	group.Go(func() error {

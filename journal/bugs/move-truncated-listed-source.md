@@ -15,5 +15,4 @@ write, and a version that is over 2 s younger is another write. The mount's chec
 **Tests.** `TestHealthyCluster/Outdated/*/PartCopyOfRestoredVersion` failed without the time. Two cases of `TestListedSizes` failed without the check of the
 listing. In both of the tester's scripts the move is refused and the source stays.
 
-**Open.** Without the endpoint's record, a long upload is still truncated (`TestKnownIssues` in `internal/s3/readguard`). S3 does not report when an upload
-was completed, and to treat each as recent would refuse every deliberate copy of the start of a multipart object.
+Without the endpoint's record, a long upload was still truncated, until [every copy of a source's start had to name its ETag](move-truncated-long-upload.md).

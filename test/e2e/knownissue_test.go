@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
@@ -63,26 +62,6 @@ func TestKnownIssuesOfStores(t *testing.T) {
 			client.ExpectContent("d/0", content)
 			_, _, err := client.TryGet("d/0", object.GetOptions{Range: object.Range{IsSet: true, Offset: 50, Length: 50}})
 			knownissue.Check(f.T, err == nil, "a client that has listed and read the new version can read any range of it")
-		}},
-		// A fix needs no record of the earlier write: the check of a partial copy admits any version with an old Last-Modified.
-		testCase{"RewriteOfOldBytes", func(f *fixture) {
-			client, content := f.workers[0], generateContent(1, 6<<20)
-			f.store.Put("key", content)
-			writtenAt, oldDate := f.store.Head("key").LastModified, time.Now().Add(-time.Hour).UTC().Format(http.TimeFormat)
-			editResponse.Store(new(func(response *http.Response) { // The direct write is an hour old.
-				if date, err := http.ParseTime(response.Header.Get("Last-Modified")); err == nil && date.Unix() == writtenAt {
-					response.Header.Set("Last-Modified", oldDate)
-				}
-			}))
-			defer editResponse.Store(nil)
-			f.check(tryCopyStart(f, client, "key", 5<<20, object.ReadConditions{}))
-			time.Sleep(time.Until(time.Unix(writtenAt+1, 0))) // The rewrite gets another Last-Modified.
-			f.native.Put("key", content)
-			err := tryCopyStart(f, client, "key", 5<<20, object.ReadConditions{})
-			if err != nil {
-				client.ExpectError("the copy", err, object.ErrPreconditionFailed)
-			}
-			knownissue.Check(f.T, err == nil, "the start of an old file can be copied after a rewrite of its bytes through the cache")
 		}},
 		testCase{"FasterDirectWriter", func(f *fixture) {
 			var writeCount atomic.Int64

@@ -42,7 +42,7 @@ func TestMissedVersionIsRetained(t *testing.T) {
 	runInOrder(t, cluster,
 		testCase{"LaterRewrite", checkLaterRewriteIsRetained},
 		testCase{"ListingAtOtherEndpoint", func(f *fixture) { checkListingAtOtherEndpoint(f, gateway) }},
-		testCase{"PartialCopyOfSlowUpload", func(f *fixture) { checkPartialCopyIsRetained(f, gateway) }},
+		testCase{"PartialCopyOfSlowUpload", func(f *fixture) { checkPartialCopyIsRefused(f, gateway) }},
 		testCase{"SlowUploadAfterEvictedListing", checkEvictedListing},
 		testCase{"RecordsLostInRestart", checkLostRecords})
 }
@@ -98,14 +98,30 @@ func checkListingAtOtherEndpoint(f *fixture, gateway string) {
 	f.expectRetainedDelete(client, "d/added", "unread", "deleted")
 }
 
-func checkPartialCopyIsRetained(f *fixture, gateway string) {
+// checkPartialCopyIsRefused lists at one endpoint, copies the part at a second, and completes the upload at the first.
+func checkPartialCopyIsRefused(f *fixture, gateway string) {
 	content := generateContent(1, 150)
 	f.store.Put(slowUploadKey, generateContent(2, 100))
-	listedSize := f.listWithout(dialAsClient(f, "mover", gateway), slowUploadKey, content)[0].Size
-	client := dialAsClient(f, "mover", f.cluster.Workers[0].S3Endpoint)
-	f.check(tryCopyStart(f, client, slowUploadKey, listedSize, object.ReadConditions{}))
-	f.store.ExpectContent("copy", content[:100])
-	f.expectRetainedDelete(client, slowUploadKey, content, "deleted")
+	first, second := dialAsClient(f, "mover", gateway), dialAsClient(f, "mover", f.cluster.Workers[0].S3Endpoint)
+	tryCopy := func(length int64) error {
+		upload, part := object.Upload{Path: first.Path("copy")}, object.Part{Number: 1}
+		upload.ID = must.Get(first.Backend.CreateUpload(f.ctx, upload.Path, object.PutOptions{}))
+		source := object.CopySource{Path: first.Path(slowUploadKey), Range: object.Range{IsSet: true, Length: length}}
+		part.Fingerprint = must.Get(second.Backend.UploadPartCopy(f.ctx, upload, part.Number, source))
+		_, err := first.Backend.CompleteUpload(f.ctx, upload, []object.Part{part}, object.MutationOptions{Conditions: unconditional})
+		if err != nil {
+			f.check(first.Backend.AbortUpload(f.ctx, upload))
+		}
+		return err
+	}
+	first.ExpectError("a copy with an outdated size", tryCopy(f.listWithout(first, slowUploadKey, content)[0].Size), object.ErrPreconditionFailed)
+	f.store.ExpectAbsent("copy")
+	f.check(tryCopy(first.List(first.NewListRequest("d/", "/"))[0].Size))
+	f.store.ExpectContent("copy", content)
+	request := object.ListRequest{Prefix: localcluster.ControlBucket + "/" + object.CopyRecordPrefix, MaxKeys: 10}
+	if page := must.Get(f.store.Backend.List(f.ctx, request)); page.Count > 0 {
+		f.T.Errorf("the control prefix has %d records of ended uploads, expected none", page.Count)
+	}
 }
 
 func checkEvictedListing(f *fixture) {

@@ -226,7 +226,8 @@ func checkPartCopyWithListedSize(f *fixture, client storetest.Session) {
 	f.store.ExpectAbsent("copy")
 	f.check(tryCopyStart(f, client, "d/0", client.List(client.NewListRequest("d/", "/"))[0].Size, object.ReadConditions{}))
 	f.native.Put("d/0", "written through")
-	f.check(tryCopyStart(f, client, "d/0", 7, object.ReadConditions{}))
+	client.ExpectError("a copy of the start without a condition", tryCopyStart(f, client, "d/0", 7, object.ReadConditions{}), object.ErrPreconditionFailed)
+	f.check(tryCopyStart(f, client, "d/0", 7, object.ReadConditions{IfMatch: client.Head("d/0").ETag.Quoted()}))
 	f.store.ExpectContent("copy", "written")
 }
 

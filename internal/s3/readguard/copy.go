@@ -4,21 +4,12 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
-	"sync"
-	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/readhistory"
-	"github.com/loxbridge/ringcache/internal/system/recentmap"
 )
 
 // A copy takes its bytes from the store, but a client takes its ranges and attributes from the cache.
-
-// recentUploadCount is the least number of multipart copies that a Guard remembers.
-const recentUploadCount = 4096
 
 // AdmitCopy returns ErrObjectChanged if a whole copy can set attributes from an outdated HEAD. request is for the source.
 func (g *Guard) AdmitCopy(ctx context.Context, request *Request, options *object.CopyOptions) error {
@@ -132,78 +123,11 @@ func (g *Guard) AdmitPartCopy(ctx context.Context, request *Request, part *PartC
 			return err
 		}
 	}
-	if err := g.admitMutation(ctx, request, partCopy, &state); err != nil || !part.Source.Range.IsSet {
+	if err := g.admitMutation(ctx, request, partCopy, &state); err != nil || !part.Source.Range.IsSet || part.Source.Range.Offset > 0 {
 		return err
 	}
-	storeTime := time.Unix(0, state.current.Clock.GetDate(readhistory.Now()))
-	if storeTime.Sub(time.Unix(state.current.LastModified, 0)) < retention {
-		g.uploads.recordPart(part, &state.current.Fingerprint)
-	}
-	return nil
-}
-
-// AdmitCompletion returns ErrObjectChanged if parts are the first bytes, but not all, of a source that was recently written
-// directly. The client can have its size from an outdated listing, of which this endpoint has no record.
-func (g *Guard) AdmitCompletion(ctx context.Context, upload object.Upload, parts []object.Part) error {
-	if g == nil {
-		return nil
-	}
-	copied := g.uploads.get(upload)
-	if copied.end >= copied.version.Size {
-		return nil
-	}
-	stored, err := g.cluster.ListParts(ctx, upload) // Other endpoints can have copied the other parts.
-	if err != nil {
-		return err
-	}
-	var size, partEnd int64
-	for _, part := range stored {
-		if _, isUsed := slices.BinarySearchFunc(parts, part.Number,
-			func(used object.Part, number int) int { return used.Number - number }); isUsed {
-			size += part.Size
-			if part.Number <= copied.partNumber {
-				partEnd += part.Size
-			}
-		}
-	}
-	if size >= copied.version.Size || partEnd != copied.end || g.cluster.WasWrittenSince(ctx, copied.path, copied.version, time.Time{}) {
-		return nil
-	}
-	if err := g.cluster.Sync(ctx, copied.path); err != nil {
-		return err
-	}
-	return ErrObjectChanged.Withf("the parts have %d of the %d bytes of the copy source, which has recently changed in the store; "+
-		"start over, or send x-amz-copy-source-if-match to copy only some bytes", size, copied.version.Size)
-}
-
-// copiedPart is the part of an upload with the last bytes that this endpoint has copied from a recent version of path.
-type copiedPart struct {
-	path       object.Path
-	version    object.Fingerprint
-	partNumber int
-	end        int64
-}
-
-// uploadTable is indexed by hashUpload.
-type uploadTable struct {
-	mutex sync.Mutex
-	parts *recentmap.Map[uint64, copiedPart]
-}
-
-func hashUpload(upload object.Upload) uint64 {
-	return combineHashes(upload.Path.Hash(), xxhash.Sum64String(upload.ID))
-}
-
-func (t *uploadTable) get(upload object.Upload) copiedPart {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.parts.Get(hashUpload(upload))
-}
-
-func (t *uploadTable) recordPart(part *PartCopy, version *object.Fingerprint) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if key := hashUpload(part.Upload); part.Number >= t.parts.Get(key).partNumber {
-		t.parts.Set(key, copiedPart{part.Source.Path.Clone(), *version, part.Number, part.Source.Range.Offset + part.Source.Range.Length})
-	}
+	_, err := g.queryUpload(ctx, uploadQuery{
+		Step: writeRecord, Upload: part.Upload, PartNumbers: []int{part.Number}, Source: request.Path, Version: state.current.Fingerprint,
+	})
+	return err
 }

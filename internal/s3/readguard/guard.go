@@ -75,7 +75,7 @@ func New(cluster Cluster, localOwner *Owner, memoryLimit int64) *Guard {
 		localOwner: localOwner, endpointID: rand.Uint32() | 1,
 		table: newTable(memoryLimit / 2), listings: newListingTable(memoryLimit / 4),
 		pages:   readhistory.NewListings(memoryLimit/4, retention),
-		uploads: uploadTable{parts: recentmap.New[uint64, copiedPart](recentUploadCount)},
+		uploads: uploadTable{etags: recentmap.New[uint64, object.ETag](recentUploadCount)},
 	}}
 }
 

@@ -163,7 +163,12 @@ func (s *script) runStep(ctx context.Context, step string) error {
 		s.stored.Fingerprint = object.Fingerprint{ETag: s.written.ETag, Size: s.written.Size, LastModified: time.Now().Unix()}
 		return nil
 	case "complete":
-		return s.guard.AdmitCompletion(ctx, object.Upload{}, s.parts)
+		_, err := s.guard.AdmitCompletion(ctx, object.Upload{}, s.parts)
+		return err
+	case "abort":
+		s.guard.FinishUpload(ctx, object.Upload{}, 1)
+		s.parts = nil
+		return nil
 	case "finish":
 		s.guard.Finish(&s.request, &s.unfinished, true)
 		return nil
@@ -278,6 +283,7 @@ func runScripts(t *testing.T, ignoresConditions bool, scripts map[string]string)
 				s := &script{request: Request{Path: testPath}, connections: map[string]time.Time{}}
 				s.endpoints = map[string]*Guard{}
 				s.owner, s.ignoresConditions, s.replacedAt = NewOwner(s, s, 0), ignoresConditions, map[uint64]time.Time{}
+				s.owner.Copies.Store = newMemoryStore()
 				for index, step := range strings.Split("endpoint 1, client a, connection 1, through 10, sleep 60, "+steps, ", ") {
 					var expected error
 					if strings.HasSuffix(step, "!") {
@@ -369,13 +375,17 @@ func TestCopies(t *testing.T) {
 		"with an outdated content type":        "attribute content-type, head, copy replace!, head, copy replace",
 		"that keeps the store's attributes":    "attribute content-type, head, copy",
 		"of a version that the client selects": "direct 12, head, conditional-part 0 5, complete",
-		"after a write through the cache":      "head, through 12, part 0 5, complete",
+		"after a write through the cache":      "head, through 12, part 0 5, complete!",
 		"that omits the end of a new version":  "direct 12, part 0 5, part 5 5, complete!",
 		"that omits the end, after a new HEAD": "direct 12, discover, head, part 0 5, foreign-part 5 5, complete!",
 		"that ends at another endpoint":        "direct 12, part 0 5, foreign-part 5 7, complete",
 		"after a refused delete":               "direct 10, get, delete!, head, part 0 10, complete, delete",
 		"of a range in the middle":             "direct 12, part 5 5, complete",
-		"of the start of an old version":       "direct 12, sleep 901, part 0 5, complete",
+		"of the start of an old version":       "direct 12, sleep 901, part 0 5, complete!",
+		"of a long upload at another endpoint": "direct 12, sleep 901, list, endpoint 2, part 0 10, complete!",
+		"that outlasts every other record":     "direct 12, part 0 5, part 5 5, takeover, endpoint 2, complete!",
+		"of a source that changes meanwhile":   "part 0 5, through 10, foreign-part 5 5, complete!",
+		"of a source that is then deleted":     "part 0 10, remove, complete",
 	})
 }
 
@@ -393,10 +403,10 @@ func TestListedSizes(t *testing.T) {
 		"another client":                                outdated + "client b, range 0 10",
 		"an unchanged size":                             "direct 10, list, discover, range 0 10",
 		"a listing before the write":                    "list, sleep 5, direct 12, discover, range 0 10",
-		"a write through the cache":                     "list, through 12, range 0 10, part 0 10, complete",
+		"a write through the cache":                     "list, through 12, range 0 10, part 0 10, complete!",
 		"a copy of a version with an old Last-Modified": "direct 12, sleep 901, list, part 0 5, part 5 5!",
 		"a copy of a restored version":                  "direct 8, discover, list, restore, part 0 4, part 4 4!, list, part 8 2",
-		"a move that starts over":                       "get, direct 12, part 0 6!, list, part 0 6, part 6 6, complete, delete",
+		"a move that starts over":                       "get, direct 12, part 0 6!, abort, list, part 0 6, part 6 6, complete, delete",
 		"a move that starts over at another endpoint":   "get, direct 12, discover, endpoint 2, list, part 0 12, complete, delete",
 		"a copy after an outdated listing":              "head, direct 12, list, part 0 5!",
 		"a copy with outdated metadata":                 "attribute x-amz-meta-a, head, list, part 0 10!",
@@ -509,7 +519,6 @@ func TestKnownIssues(t *testing.T) {
 		"a HEAD in the middle of a read":               "direct 10, range 9 1, discover, head, range 2 1?",
 		"a listed size at another endpoint":            "direct 12, list, discover, endpoint 2, range 0 10?",
 		"a round size after another process's listing": "direct 12, list, discover, connection 2, list, connection 1, range 0 10?",
-		"a copy of a long upload at another endpoint":  "direct 12, sleep 901, list, endpoint 2, part 0 10, complete?",
 	})
 }
 

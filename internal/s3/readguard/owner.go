@@ -27,7 +27,9 @@ type Reads interface {
 // which bodies were delivered.
 type Owner struct {
 	Reads
-	guard *Guard
+	// Copies must be set before the first multipart upload.
+	Copies CopyRecords
+	guard  *Guard
 }
 
 // NewOwner returns an Owner whose records take memoryLimit bytes.
@@ -36,7 +38,7 @@ func NewOwner(cluster Cluster, reads Reads, memoryLimit int64) *Owner {
 }
 
 func (o *Owner) forCaller(caller object.Caller) *Owner {
-	return &Owner{o.Reads, o.guard.ForCaller(caller)}
+	return &Owner{o.Reads, o.Copies, o.guard.ForCaller(caller)}
 }
 
 // newOwnerRequest returns the Request of reader, as if all of its requests used one old connection.
@@ -155,6 +157,7 @@ func (s *mutationState) merge(path object.Path, handle *mutationAnswer) {
 // Register adds the calls of o to server.
 func (o *Owner) Register(server *native.Server) {
 	native.RegisterMethod(server, readsCall, native.PeerOnly, o.handleReads)
+	native.RegisterMethod(server, uploadCall, auth.Read, o.serveUpload)
 	native.RegisterMethod(server, mutationCall, auth.Read, func(ctx context.Context, caller *auth.Key, query mutationQuery) (mutationAnswer, error) {
 		access := auth.Read
 		if query.Kind == deletion || query.Kind == finishedWrite || query.Kind == refusedDeletion {

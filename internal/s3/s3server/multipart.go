@@ -61,7 +61,11 @@ func (c *call) uploadPart(path object.Path) error {
 		return err
 	}
 	return c.receiveUpload(func(body object.Body) (object.ETag, error) {
-		return c.backend.UploadPart(c.ctx, upload, partNumber, body)
+		etag, err := c.backend.UploadPart(c.ctx, upload, partNumber, body)
+		if err == nil {
+			c.guard.FinishPart(upload, partNumber, etag)
+		}
+		return etag, err
 	})
 }
 
@@ -101,7 +105,8 @@ func (c *call) completeUpload(path object.Path) error {
 		func() ([]object.Part, error) { return c.backend.ListParts(c.ctx, upload) }); err != nil {
 		return err
 	}
-	if err := c.guard.AdmitCompletion(c.ctx, upload, request.Parts); err != nil {
+	hasRecord, err := c.guard.AdmitCompletion(c.ctx, upload, request.Parts)
+	if err != nil {
 		return err
 	}
 	options := object.MutationOptions{Conditions: c.request.ParseWriteConditions(), Checksum: request.GetChecksum(c.request.Headers), Confirmer: c}
@@ -110,6 +115,9 @@ func (c *call) completeUpload(path object.Path) error {
 	})
 	if c.finishWrite(path, etag, err) != nil {
 		return err
+	}
+	if hasRecord {
+		c.guard.FinishUpload(c.ctx, upload, request.Parts[0].Number)
 	}
 	document := c.startUploadDocument("CompleteMultipartUploadResult", path)
 	document.AddText("Location", (&url.URL{Path: "/" + string(path)}).EscapedPath())
@@ -124,7 +132,10 @@ func (c *call) abortUpload(path object.Path) error {
 	if err != nil {
 		return err
 	}
-	return c.sendOutcome(http.StatusNoContent, c.backend.AbortUpload(c.ctx, upload))
+	if err = c.backend.AbortUpload(c.ctx, upload); err == nil {
+		c.guard.FinishUpload(c.ctx, upload, 1)
+	}
+	return c.sendOutcome(http.StatusNoContent, err)
 }
 
 func (c *call) listParts(path object.Path) error {
