@@ -19,9 +19,9 @@ type pageTracker struct {
 	// bytes that the kernel was given.
 	hasSnapshot map[int64]bool
 	// snapshots is a sparse file with those bytes for the other pages, or nil.
-	snapshots *os.File
+	snapshots *spoolFile
 	// unapplied is a sparse file with the pages whose write-back the spool could not take, or nil.
-	unapplied *os.File
+	unapplied *spoolFile
 	// unappliedLengths has the length of each such write-back by its offset. It is nil unless the base and those are the
 	// whole content, and the download of the base can still succeed.
 	unappliedLengths map[int64]int
@@ -36,7 +36,7 @@ func listPages(offset int64, length int) iter.Seq[int64] {
 }
 
 func (t *pageTracker) reset() {
-	for _, file := range []*os.File{t.snapshots, t.unapplied} {
+	for _, file := range []*spoolFile{t.snapshots, t.unapplied} {
 		if file != nil {
 			_ = file.Close()
 		}
@@ -58,13 +58,13 @@ func (t *pageTracker) recordFill(offset int64, length int) {
 }
 
 // writeDirect writes the data of a write(2) to spool.
-func (t *pageTracker) writeDirect(spool *os.File, spoolDirectory string, data []byte, offset int64) (err error) {
+func (t *pageTracker) writeDirect(spool *spoolFile, spoolDirectory string, data []byte, offset int64) (err error) {
 	for page := range listPages(offset, len(data)) {
 		if hasSnapshot, isCached := t.hasSnapshot[page]; !isCached || hasSnapshot {
 			continue
 		}
 		if t.snapshots == nil {
-			if t.snapshots, err = createSpool(spoolDirectory); err != nil {
+			if t.snapshots, err = newSpoolFile(spoolDirectory); err != nil {
 				return err
 			}
 		}
@@ -82,7 +82,7 @@ func (t *pageTracker) writeDirect(spool *os.File, spoolDirectory string, data []
 }
 
 // writeBack writes to spool what a mapping has changed in data.
-func (t *pageTracker) writeBack(spool *os.File, data []byte, offset int64) error {
+func (t *pageTracker) writeBack(spool *spoolFile, data []byte, offset int64) error {
 	for page := range listPages(offset, len(data)) {
 		if t.hasSnapshot[page] {
 			start := max(page, offset)
@@ -98,9 +98,11 @@ func (t *pageTracker) writeBack(spool *os.File, data []byte, offset int64) error
 // keepUnapplied keeps the data of a failed write-back, as when the base can no longer be downloaded. The kernel drops it.
 func (t *pageTracker) keepUnapplied(spoolDirectory string, data []byte, offset int64) {
 	if t.unapplied == nil {
-		t.unapplied, _ = createSpool(spoolDirectory)
+		t.unapplied, _ = newSpoolFile(spoolDirectory)
 	}
-	if _, err := t.unapplied.WriteAt(data, offset); err != nil {
+	if t.unapplied == nil {
+		t.unappliedLengths = nil
+	} else if _, err := t.unapplied.WriteAt(data, offset); err != nil {
 		t.unappliedLengths = nil
 	} else if t.unappliedLengths != nil {
 		t.unappliedLengths[offset] = max(t.unappliedLengths[offset], len(data))
@@ -108,7 +110,7 @@ func (t *pageTracker) keepUnapplied(spoolDirectory string, data []byte, offset i
 }
 
 // replayUnapplied writes the kept write-backs to spool, which has the base.
-func (t *pageTracker) replayUnapplied(spool *os.File) error {
+func (t *pageTracker) replayUnapplied(spool *spoolFile) error {
 	for offset, length := range t.unappliedLengths {
 		if _, err := io.Copy(io.NewOffsetWriter(spool, offset), io.NewSectionReader(t.unapplied, offset, int64(length))); err != nil {
 			return err
@@ -120,7 +122,7 @@ func (t *pageTracker) replayUnapplied(spool *os.File) error {
 }
 
 // mergePage makes data the snapshot, and then replaces its unchanged bytes with those of spool.
-func (t *pageTracker) mergePage(spool *os.File, data []byte, offset int64) error {
+func (t *pageTracker) mergePage(spool *spoolFile, data []byte, offset int64) error {
 	snapshot, err := readPadded(t.snapshots, offset, len(data))
 	if err != nil {
 		return err
@@ -141,7 +143,7 @@ func (t *pageTracker) mergePage(spool *os.File, data []byte, offset int64) error
 }
 
 // readPadded returns zeros for the bytes after the end of file.
-func readPadded(file *os.File, offset int64, length int) ([]byte, error) {
+func readPadded(file *spoolFile, offset int64, length int) ([]byte, error) {
 	data := make([]byte, length)
 	if _, err := file.ReadAt(data, offset); err != nil && err != io.EOF {
 		return nil, err

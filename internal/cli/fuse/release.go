@@ -92,6 +92,10 @@ func (f *fileSystem) saveContentLocked(h *handle, uploadErr error) {
 	if isComplete {
 		source = s.spool
 	}
+	if source == nil {
+		f.Logger.Error("cannot save changes whose upload after the last close has failed", "path", s.owner.path, "error", uploadErr)
+		return
+	}
 	saved, err := os.CreateTemp(f.SpoolDirectory, "ringcache-unstored-")
 	if err == nil {
 		_, err = io.Copy(saved, io.NewSectionReader(source, 0, s.size.Load()))

@@ -1,7 +1,6 @@
 package fuse
 
 import (
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -35,7 +34,7 @@ type sharedFile struct {
 	// isBaseReplaced is set until the next upload once the mount has found that it will replace another client's version.
 	isBaseReplaced bool
 	// spool holds the content. While it is nil, the content is that of base, or empty if size is 0.
-	spool *os.File
+	spool *spoolFile
 	// stream sends the spool's parts before the next upload, or is nil. unstreamedCount bytes were written while it was.
 	stream          *uploadStream
 	unstreamedCount int64

@@ -26,7 +26,7 @@ func (f *fileSystem) loadSpoolLocked(s *sharedFile, maxSize int64) error {
 	if s.spool != nil || s.spoolError != nil {
 		return s.spoolError
 	}
-	spool, err := createSpool(f.SpoolDirectory)
+	spool, err := newSpoolFile(f.SpoolDirectory)
 	if err != nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func (f *fileSystem) repairSpoolLocked(s *sharedFile) {
 	if s.pages.unappliedLengths == nil {
 		return
 	}
-	spool, err := createSpool(f.SpoolDirectory)
+	spool, err := newSpoolFile(f.SpoolDirectory)
 	if err == nil {
 		err = f.downloadBaseLocked(s, spool, s.base.Size)
 	}
@@ -55,12 +55,12 @@ func (f *fileSystem) repairSpoolLocked(s *sharedFile) {
 	}
 	if s.spoolError = err; err == nil {
 		s.spool = spool
-	} else {
+	} else if spool != nil {
 		_ = spool.Close()
 	}
 }
 
-func (f *fileSystem) downloadBaseLocked(s *sharedFile, spool *os.File, maxSize int64) error {
+func (f *fileSystem) downloadBaseLocked(s *sharedFile, spool *spoolFile, maxSize int64) error {
 	if s.owner.path == "" {
 		return syscall.ESTALE
 	}
@@ -79,9 +79,9 @@ func (f *fileSystem) downloadBaseLocked(s *sharedFile, spool *os.File, maxSize i
 		source := f.Client.OpenVersion(ctx, s.owner.path, s.base)
 		defer source.Close()
 		if maxSize < s.base.Size {
-			_, err = io.CopyN(spool, source, maxSize)
+			_, err = io.CopyN(io.NewOffsetWriter(spool, 0), source, maxSize)
 		} else {
-			_, err = source.WriteTo(spool)
+			_, err = source.WriteTo(io.NewOffsetWriter(spool, 0))
 		}
 		return err
 	})
