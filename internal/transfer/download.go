@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/loxbridge/ringcache/internal/config"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -65,7 +66,8 @@ func (b *Batch) submitDownloads(source object.Path, destination string, options 
 }
 
 // download writes an object to name under root, through a temporary file. It refuses a name that the file system would
-// resolve to another one, or that is a symbolic link, and root refuses a linked directory outside it.
+// resolve to another one, or that is a symbolic link, and root refuses a linked directory outside it. The file is durable at
+// the return, since the caller may delete the source or write a commit marker next.
 func (b *Batch) download(
 	path object.Path, version object.Fingerprint, root *os.Root, name string, progress *progressCounter,
 ) error {
@@ -92,13 +94,29 @@ func (b *Batch) download(
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(b.writeCurrentVersion(path, version, file, progress), file.Close()); err == nil {
+	if err = b.writeCurrentVersion(path, version, file, progress); err == nil {
+		err = syncFile(file)
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
 		err = root.Rename(temporaryName, name)
 	}
 	if err != nil {
 		_ = root.Remove(temporaryName)
+		return err
 	}
-	return err
+	directory, err := root.Open(filepath.Dir(name))
+	if err != nil {
+		return err
+	}
+	return errors.Join(syncFile(directory), directory.Close())
+}
+
+// syncFile is File.Sync, but succeeds on a file system that has no fsync for this type of file, as some have none for directories.
+func syncFile(file *os.File) error {
+	if err := file.Sync(); !errors.Is(err, syscall.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	return nil
 }
 
 // writeCurrentVersion starts again with the current version if the object is overwritten during the download.
