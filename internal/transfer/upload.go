@@ -77,9 +77,14 @@ func (b *Batch) submitUpload(name string, size int64, destination object.Path) {
 func (b *Batch) upload(file *os.File, destination object.Path, progress *progressCounter) error {
 	source := io.TeeReader(newInterruptibleReader(b.ctx, file), progress)
 	status, err := file.Stat()
-	if err == nil {
-		_, err = Upload(b.ctx, b.client, destination, source, client.PutOptions{ExpectedSize: status.Size()})
+	if err != nil {
+		return err
 	}
+	options := client.PutOptions{ExpectedSize: status.Size()}
+	if !status.Mode().IsRegular() {
+		options.Retention = object.RetainClose // A producer that fails gives the same EOF as one that has finished.
+	}
+	_, err = Upload(b.ctx, b.client, destination, source, options)
 	return err
 }
 
