@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"syscall"
@@ -9,7 +10,7 @@ import (
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 )
 
-var errKilledWriter = errors.New("a signal ended the process that was overwriting the file, so the previous version stays")
+var errKilledWriter = errors.New("a signal ended the process that was writing the file, so the previous version stays")
 
 // Flush runs at every close of a descriptor. closemachine.go has the rules.
 func (f *fileSystem) Flush(_ <-chan struct{}, in *gofuse.FlushIn) gofuse.Status {
@@ -34,7 +35,8 @@ func (f *fileSystem) closeLocked(h *handle, closer process, lockOwner uint64) er
 		var action closeAction
 		h.state, action = previous.close(s.describe(h), event)
 		if action == actionSearch {
-			event.openingProcesses = new(f.processes.findOpeningProcesses(closer, h.description, h.listOtherOpensLocked()))
+			isFull := previous.needsFullSearch(s.describe(h), event)
+			event.openingProcesses = new(f.processes.findOpeningProcesses(closer, h.description, h.listOtherOpensLocked(), isFull))
 		} else if err = f.executeCloseLocked(s, action); !errors.Is(err, errBaseReplaced) {
 			break
 		}
@@ -65,6 +67,8 @@ func (f *fileSystem) executeCloseLocked(s *sharedFile, action closeAction) error
 		if s.owner.file == s {
 			s.owner.detachFileLocked()
 		}
+		// The RELEASE can follow the process's exit, and its sibling would then disturb a cleanup of the directory.
+		f.keepDroppedContentLocked(context.Background(), s)
 		return errKilledWriter
 	}
 	return nil
@@ -129,11 +133,13 @@ func (f *fileSystem) refreshBaseLocked(s *sharedFile) {
 	}
 }
 
-// storeForNonWriterLocked stores s for a rename, or for the fsync of a reader. It skips the file of a killed job if the
-// path no longer names it, or if another write has replaced its base, unless the thread callerID is a part of what remains
-// of that job.
+// storeForNonWriterLocked stores s for a rename, or for the fsync of a reader. It skips the file of a killed job or a
+// removed mapping if the path no longer names it, or if another write has replaced its base, unless the thread callerID is a
+// part of what remains of that job.
 func (f *fileSystem) storeForNonWriterLocked(s *sharedFile, callerID uint32) error {
-	hasLostOwner := func(h *handle) bool { return h.state.phase == phaseAbandoned || h.state.job == jobLostOpener }
+	hasLostOwner := func(h *handle) bool {
+		return h.isReleased || h.state.phase == phaseAbandoned || h.state.job == jobLostOpener
+	}
 	hasLiveWrites := func(h *handle) bool {
 		return len(h.state.writers) > 0 &&
 			(h.state.job < jobLostOpener || f.processes.findInAncestry(f.processes.find(callerID), h.description) != absent)
@@ -142,8 +148,11 @@ func (f *fileSystem) storeForNonWriterLocked(s *sharedFile, callerID uint32) err
 	if isAbandoned && s != s.owner.file {
 		return nil
 	}
+	if err := f.checkStoreByNonWriterLocked(s); err != nil {
+		return err
+	}
 	err := f.storeLocked(s, causeInDoubt) // The caller cannot know that the writer has finished.
-	if isAbandoned && (errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.EEXIST)) {
+	if isAbandoned && (errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.EEXIST) || errors.Is(err, errReplacedAfterUnknownOutcome)) {
 		return nil
 	}
 	return err
@@ -157,7 +166,12 @@ func (f *fileSystem) Fsync(_ <-chan struct{}, in *gofuse.FsyncIn) gofuse.Status 
 	var err error
 	switch {
 	case h.isWriter:
-		err = f.storeLocked(h.file, causeRequest)
+		if h.state.change == changeNone {
+			err = f.checkStoreByNonWriterLocked(h.file)
+		}
+		if err == nil {
+			err = f.storeLocked(h.file, causeRequest)
+		}
 	case h.file != nil:
 		err = f.storeForNonWriterLocked(h.file, in.Pid)
 	case h.path.file != nil:

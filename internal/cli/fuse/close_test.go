@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
@@ -676,15 +677,14 @@ func (f fixture) waitForSavedFile(key string) (name string) {
 	return name
 }
 
-// The mount has downloaded the file only if it was changed before.
 func testRefusedMappingAfterClose(f fixture) {
 	var result callResult
-	pageSize := os.Getpagesize()
-	for key, expected := range map[string]string{"downloaded": "b" + strings.Repeat("x", 2*pageSize), "not-downloaded": "b" + strings.Repeat("x", pageSize-1)} {
+	suffix := strings.Repeat("x", 2*os.Getpagesize())
+	for _, key := range []string{"written", "only-mapped"} {
 		a := f.newAgent()
-		f.put(key, []byte("a"+strings.Repeat("x", 2*pageSize)))
+		f.put(key, []byte("a"+suffix))
 		descriptor := f.mapFile(a, key, 1)
-		if key == "downloaded" {
+		if key == "written" {
 			f.writeInAgent(a, descriptor, "a")
 		}
 		f.closeInAgent(a, descriptor, 0)
@@ -693,7 +693,8 @@ func testRefusedMappingAfterClose(f fixture) {
 		result = f.callAgent(a, systemCall{Operation: "munmap"})
 		f.waitForRelease(key)
 		f.checkStored(key, "another client's")
-		f.checkEqual("the saved file", f.readFile(f.waitForSavedFile(key)), expected)
+		f.checkEqual("the saved file", f.readFile(f.waitForSavedFile(key)), "b"+suffix)
+		f.checkDropped(key, "b"+suffix)
 	}
 	knownissue.Check(f.T, result.Errno != 0, "munmap reports that the changes to its mapping were refused")
 }
@@ -712,11 +713,10 @@ func testOutageAfterClose(f fixture) {
 	savedName := f.waitForSavedFile("f")
 	time.Sleep(3 * timeout)
 	f.clearFaults()
-	f.waitForRelease("f")
+	f.waitUntil("the saved file is removed", func() bool { return f.readFile(savedName) == absent })
 	f.checkStored("f", "b")
-	f.checkEqual("the saved file after the upload", f.readFile(savedName), absent)
 
-	// The write-back itself needs the download of the file.
+	// The upload needs the file's attributes.
 	for _, kind := range []emulator.FaultKind{emulator.FaultError, emulator.FaultHoldRequest} {
 		key, suffix := string(kind), strings.Repeat("x", 2*os.Getpagesize())
 		f.put(key, []byte("a"+suffix))
@@ -728,9 +728,10 @@ func testOutageAfterClose(f fixture) {
 			f.check(f.client.SyncPrefix(f.Context(), f.prefix))
 		}
 		f.checkCall(a, systemCall{Operation: "munmap"}, 0)
-		f.waitForSavedFile(key)
+		savedName := f.waitForSavedFile(key)
+		f.checkEqual("the saved file", f.readFile(savedName), "b"+suffix)
 		f.clearFaults()
-		f.waitForRelease(key)
+		f.waitUntil("the saved file is removed", func() bool { return f.readFile(savedName) == absent })
 		f.checkStored(key, "b"+suffix)
 	}
 
@@ -743,4 +744,44 @@ func testOutageAfterClose(f fixture) {
 		f.Fatalf("the mount ended with %v, expected the exit status 1", exit)
 	}
 	f.checkEqual("the saved file after the shutdown", f.readFile(savedName), "b")
+}
+
+func testLockDuringOutageAfterClose(f fixture) {
+	a := f.changeAfterClose("f")
+	f.addFault(emulator.FaultError, 0, "PutObject")
+	f.checkCall(a, systemCall{Operation: "munmap"}, 0)
+	savedName, file := f.waitForSavedFile("f"), f.open("f", os.O_RDONLY)
+	f.waitUntil("the lock is free", func() bool { return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil })
+	f.checkMounted("f", "b")
+	f.clearFaults()
+	f.waitUntil("the saved file is removed", func() bool { return f.readFile(savedName) == absent })
+	f.checkStored("f", "b")
+}
+
+// The first attempts have an unknown outcome, and another client then removes the file.
+func testConflictAfterOutageAfterClose(f fixture) {
+	a := f.changeAfterClose("f")
+	_, err := f.control.AddFault(f.Context(), emulator.Fault{Kind: emulator.FaultError, Prefix: f.getObjectPath("f"), Operations: []string{"PutObject"}})
+	f.check(err)
+	f.checkCall(a, systemCall{Operation: "munmap"}, 0)
+	f.waitForSavedFile("f")
+	f.check(f.direct.Delete(f.Context(), f.getObjectPath("f"), object.MutationOptions{}))
+	f.clearFaults()
+	f.waitUntil("the mount has given the upload up", func() bool { return f.countDiscards() == 1 })
+	f.checkAbsent("f")
+	f.checkDropped("f", "b")
+
+	// This rename precedes the next attempt.
+	a = f.changeAfterClose("f2")
+	_, err = f.control.AddFault(f.Context(), emulator.Fault{Kind: emulator.FaultError, Prefix: f.getObjectPath("f"), Operations: []string{"PutObject"}})
+	f.check(err)
+	f.checkCall(a, systemCall{Operation: "munmap"}, 0)
+	f.waitForSavedFile("f2")
+	f.put("other", []byte("another client's"))
+	_, err = f.client.Copy(f.Context(), f.getObjectPath("f2"), f.getObjectPath("other"))
+	f.check(err)
+	f.clearFaults()
+	f.check(os.Rename(f.getPath("f2"), f.getPath("g")))
+	f.waitUntil("the mount has given the upload up", func() bool { return f.countDiscards() == 2 })
+	f.checkStored("g", "another client's")
 }

@@ -11,8 +11,8 @@ import "slices"
 //  1. A close stores the file, or fails.
 //  2. It may leave that to a later close only if one is certain: a process with unstored writes has yet to close, or /proc
 //     shows another descriptor of the open.
-//  3. A closer that /proc shows to be killed stores no unfinished overwrite. Once a writer has been killed, every upload of
-//     the open requires the base, so that the job cannot replace the output of its rerun.
+//  3. A closer that /proc shows to be killed stores no unfinished overwrite or creation. Once a writer has been killed, every
+//     upload of the open requires the base, so that the job cannot replace the output of its rerun.
 //  4. No close proves that the content is complete, so the version that it drops is copied to the trash. See planUpload.
 //  5. An immutable file has only one upload. It counts as an unfinished overwrite, and waits for any close that is certain to
 //     follow, unless its opener has written it and keeps no descriptor. If it is empty and /proc shows nothing, the RELEASE stores it.
@@ -90,7 +90,7 @@ func (o openState) recordMappedChange(kind changeKind) openState {
 // clearChanges follows the upload or the truncation of the changes.
 func (o openState) clearChanges() openState { return openState{job: o.job} }
 
-// truncationState follows a file from a truncation to 0 bytes until its next upload.
+// truncationState follows a file from its creation, or a truncation to 0 bytes, until its next upload.
 type truncationState uint8
 
 const (
@@ -101,6 +101,8 @@ const (
 	// truncationDeferred lasts from a close that left an overwrite empty and unstored until the next change. The truncation
 	// counts as made at that close, so any version other than the base supersedes it.
 	truncationDeferred
+	// truncationCreated is truncationUnclosed for a file whose previous version is absent or empty. Lookups show it.
+	truncationCreated
 )
 
 // fileState is what the decisions need to know about the file that an open shares with others.
@@ -120,6 +122,21 @@ type fileState struct {
 }
 
 func (s fileState) wouldEmpty() bool { return s.isEmpty && s.dropsStoredBytes }
+
+// awaitsContent reports whether the file is empty since a truncation or creation that the store lacks.
+func (s fileState) awaitsContent() bool {
+	return s.wouldEmpty() || (s.isEmpty && s.truncation != truncationNone)
+}
+
+// canDefer is false for a creation that depends on the name being free, as with O_EXCL. Its caller needs the result.
+func (s fileState) canDefer() bool {
+	return s.dropsStoredBytes || s.mayReplaceAnyVersion || s.truncation == truncationDeferred
+}
+
+// isUnfinished reports whether a kill keeps the content from being stored.
+func (s fileState) isUnfinished() bool {
+	return s.truncation == truncationUnclosed || s.truncation == truncationCreated || s.wouldEmpty() || s.isImmutable
+}
 
 // closeEvent is one FLUSH.
 type closeEvent struct {
@@ -181,6 +198,13 @@ func (o openState) needsOpenerSearch(event closeEvent) bool {
 	return o.mayBeLauncherAfterKill(event)
 }
 
+// needsFullSearch reports whether actionSearch must cover every process, which takes far longer than the opener and the closer.
+// Those suffice for the close of an empty file that replaces no bytes, until a redirection has shown that it has other writers.
+func (o openState) needsFullSearch(file fileState, event closeEvent) bool {
+	return event.closer == processKilled || o.phase == phaseAbandoned || file.dropsStoredBytes || file.isImmutable ||
+		file.truncation == truncationDeferred
+}
+
 // mayBeLauncherAfterKill reports whether the closer is an opener without writes, after a kill that counted as that of an
 // idle process only because this opener had not closed its descriptor yet.
 func (o openState) mayBeLauncherAfterKill(event closeEvent) bool {
@@ -217,7 +241,7 @@ func (o openState) chooseAction(file fileState, event closeEvent, isOwner bool) 
 		return o.chooseActionAfterKill(file, event)
 	case file.isImmutable:
 		return o.chooseActionIfImmutable(file, event)
-	case event.closer == processUnknown, !isInheritedAfterKill && !file.wouldEmpty():
+	case event.closer == processUnknown, !isInheritedAfterKill && !file.awaitsContent(), isOwner && !file.canDefer():
 		o.phase = phasePending
 		return o, actionStore
 	case event.openingProcesses == nil:
@@ -229,10 +253,12 @@ func (o openState) chooseAction(file fileState, event closeEvent, isOwner bool) 
 	switch {
 	case event.openingProcesses.anyProcess != present:
 		return o, actionStore
-	case isOwner, event.openingProcesses.closer == present: // A child that keeps a duplicate writes its output there.
+	case !isOwner && event.openingProcesses.closer != present: // A child that keeps a duplicate writes its output there.
+		return o, actionSkip
+	case file.canDefer():
 		return o, actionDefer
 	}
-	return o, actionSkip
+	return o, actionStore
 }
 
 // chooseActionIfImmutable is rule 5.
@@ -258,7 +284,7 @@ func (o openState) chooseActionIfImmutable(file fileState, event closeEvent) (op
 // chooseActionAfterKill serves a close that is no evidence of complete content.
 func (o openState) chooseActionAfterKill(file fileState, event closeEvent) (openState, closeAction) {
 	switch {
-	case file.truncation != truncationUnclosed && !file.wouldEmpty() && !file.isImmutable:
+	case !file.isUnfinished():
 		return o, actionStoreAfterKill
 	case len(o.writers) > 0, file.hasOtherOpen:
 		return o, actionRefuse

@@ -166,7 +166,7 @@ func listCloseInputs() iter.Seq[closeInput] {
 			input := closeInput{
 				openState{changeKind(choose(3)), closePhase(choose(3)), jobState(choose(4)), writerSets[choose(len(writerSets))]},
 				fileState{
-					truncation: truncationState(choose(4)), isEmpty: chooseBool(), dropsStoredBytes: chooseBool(), needsRetry: chooseBool(),
+					truncation: truncationState(choose(5)), isEmpty: chooseBool(), dropsStoredBytes: chooseBool(), needsRetry: chooseBool(),
 					isMapped: chooseBool(), hasOtherOpen: chooseBool(),
 				},
 				closeEvent{closer: processState(choose(4)), isOpener: chooseBool()},
@@ -186,7 +186,7 @@ func TestEveryCloseFollowsTheRules(t *testing.T) {
 		isLeftToLaterClose := (action == actionSkip || action == actionDefer) && state.change != changeNone
 		isLaterCloseCertain := slices.Contains(next.writers, otherOwner) || (hasSearched && input.found.anyProcess == present)
 		isStore := action == actionStore || action == actionStoreAfterKill
-		isUnfinished := file.truncation == truncationUnclosed || file.wouldEmpty()
+		isUnfinished := file.truncation == truncationUnclosed || file.truncation == truncationCreated || file.wouldEmpty()
 		var violation string
 		switch {
 		case action == actionSearch:

@@ -143,8 +143,8 @@ func (c *comparison) renameDirectory() {
 	c.checkStore(slices.Collect(maps.Values(c.files))...)
 }
 
-// killAgent is exitAgent by SIGKILL. The store may then keep the previous version of a file that was being overwritten
-// or emptied. It must if the agent was the only writer, and the file is empty or has not been closed since its O_TRUNC.
+// killAgent is exitAgent by SIGKILL. The store may then keep the previous version of a file that was being created,
+// overwritten or emptied. It must if the agent was the only writer, and the file is emptied or has not been closed since then.
 func (c *comparison) killAgent(a *agent) {
 	closed, discardCount := c.findDescriptors(func(d *descriptor) bool { return d.agent == a }), c.countDiscards()
 	var abandoned []*modelFile

@@ -33,8 +33,8 @@ type modelFile struct {
 	stored string
 	// isBeingOverwritten is set from an O_TRUNC of stored bytes until the store has caught up.
 	isBeingOverwritten bool
-	// mayOverwrite is set from a change through an open with O_TRUNC, and mayBeHidden from an O_TRUNC of stored bytes,
-	// until an upload is seen. isHidden also ends with any close.
+	// mayOverwrite is set from a change through an open with O_TRUNC, and mayBeHidden from an O_TRUNC or a creation
+	// that is not for updates, until an upload is seen. isHidden also ends with any close.
 	mayOverwrite, mayBeHidden, isHidden bool
 	// mayBeEmptied is set until the next upload by a close of the empty file that the mount may take for the last: the last
 	// one of an open with hasEqualChanges, and any that allowTruncation covers.
@@ -367,8 +367,11 @@ func (c *comparison) openFile(a *agent, name string) {
 		file = &modelFile{name: name, stored: absent, isExclusive: flags&unix.O_EXCL != 0}
 		c.files[name] = file
 	}
+	if flags&unix.O_TRUNC != 0 || (isCreated && (file.isExclusive || flags&(unix.O_APPEND|unix.O_RDWR) == 0)) {
+		file.mayBeHidden, file.isHidden = true, true
+	}
 	if flags&unix.O_TRUNC != 0 && file.stored != absent && file.stored != "" {
-		file.isBeingOverwritten, file.mayBeHidden, file.isHidden = true, true, true
+		file.isBeingOverwritten = true
 		c.clearChanges(file)
 		c.allowStaleReads(file)
 	}
@@ -476,7 +479,7 @@ func (c *comparison) checkClosed(closed ...*descriptor) {
 		if d.file.name == "" {
 			continue
 		}
-		isEmptied := c.readLocal(d.file.name) == "" && d.file.stored != absent
+		isEmptied := c.readLocal(d.file.name) == "" && (d.file.stored != absent || !c.isSidecar)
 		d.file.mayBeEmptied = d.file.mayBeEmptied || (isLast && isEmptied && d.hasEqualChanges)
 		if !d.hasChanges {
 			continue

@@ -29,5 +29,25 @@ func (f *fileSystem) checkOpenForWriting(n *node, path object.Path) (err error) 
 	return err
 }
 
+// checkStoreByNonWriterLocked returns EACCES if an upload of s would be the only one of an immutable file, whose writers may not
+// have finished. The rule can be newer than the file.
+func (f *fileSystem) checkStoreByNonWriterLocked(s *sharedFile) error {
+	if !s.isDirty.Load() || s.base.Exists() || s.owner.path == "" {
+		return nil
+	}
+	return f.checkPathsAreMutable(s.owner.path)
+}
+
+// checkPathsAreMutable returns object.ErrAccessDenied if any of paths is under an immutable rule.
+func (f *fileSystem) checkPathsAreMutable(paths ...object.Path) error {
+	ctx, cancel := f.newRequestContext()
+	defer cancel()
+	found, err := clientrouter.Get(f.Client).FindImmutablePath(ctx, paths...)
+	if found != "" {
+		return object.ErrAccessDenied.Withf("s3://%s is under an immutable rule", found)
+	}
+	return err
+}
+
 // isFinal reports whether s has had its only upload.
 func (s *sharedFile) isFinal() bool { return s.isImmutable.Load() && !s.isDirty.Load() }

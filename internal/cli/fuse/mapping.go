@@ -20,11 +20,6 @@ type pageTracker struct {
 	hasSnapshot map[int64]bool
 	// snapshots is a sparse file with those bytes for the other pages, or nil.
 	snapshots *spoolFile
-	// unapplied is a sparse file with the pages whose write-back the spool could not take, or nil.
-	unapplied *spoolFile
-	// unappliedLengths has the length of each such write-back by its offset. It is nil unless the base and those are the
-	// whole content, and the download of the base can still succeed.
-	unappliedLengths map[int64]int
 }
 
 // listPages yields the offset of each page that overlaps a range.
@@ -36,10 +31,8 @@ func listPages(offset int64, length int) iter.Seq[int64] {
 }
 
 func (t *pageTracker) reset() {
-	for _, file := range []*spoolFile{t.snapshots, t.unapplied} {
-		if file != nil {
-			_ = file.Close()
-		}
+	if t.snapshots != nil {
+		_ = t.snapshots.Close()
 	}
 	*t = pageTracker{}
 }
@@ -93,32 +86,6 @@ func (t *pageTracker) writeBack(spool *spoolFile, data []byte, offset int64) err
 	}
 	_, err := spool.WriteAt(data, offset)
 	return err
-}
-
-// keepUnapplied keeps the data of a failed write-back, as when the base can no longer be downloaded. The kernel drops it.
-func (t *pageTracker) keepUnapplied(spoolDirectory string, data []byte, offset int64) {
-	if t.unapplied == nil {
-		t.unapplied, _ = newSpoolFile(spoolDirectory)
-	}
-	if t.unapplied == nil {
-		t.unappliedLengths = nil
-	} else if _, err := t.unapplied.WriteAt(data, offset); err != nil {
-		t.unappliedLengths = nil
-	} else if t.unappliedLengths != nil {
-		t.unappliedLengths[offset] = max(t.unappliedLengths[offset], len(data))
-	}
-}
-
-// replayUnapplied writes the kept write-backs to spool, which has the base.
-func (t *pageTracker) replayUnapplied(spool *spoolFile) error {
-	for offset, length := range t.unappliedLengths {
-		if _, err := io.Copy(io.NewOffsetWriter(spool, offset), io.NewSectionReader(t.unapplied, offset, int64(length))); err != nil {
-			return err
-		}
-	}
-	_ = t.unapplied.Close()
-	t.unapplied, t.unappliedLengths = nil, nil
-	return nil
 }
 
 // mergePage makes data the snapshot, and then replaces its unchanged bytes with those of spool.

@@ -12,9 +12,11 @@ import (
 	"time"
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/readhistory"
 )
@@ -142,23 +144,44 @@ func (f *fileSystem) waitForWriters(unmounted <-chan struct{}) error {
 			return nil
 		}
 		if isLast {
+			_ = f.checkFilesAreStored()
 			return errOpenWriters
 		}
 	}
 }
 
-// checkFilesAreStored follows the unmount, which drops a RELEASE that the kernel has not sent yet.
+// checkFilesAreStored precedes the exit, and keeps the content of each file that is not stored. An unmount drops a RELEASE that
+// the kernel has not sent yet.
 func (f *fileSystem) checkFilesAreStored() (err error) {
+	dirtyFiles := map[*sharedFile]bool{}
 	for h := range f.handles.all() {
 		if h.isWriter && h.file.isDirty.Load() {
-			err = errOpenWriters
-			h.path.mu.Lock()
-			if h.file.pages.isMapped() {
-				f.saveContentLocked(h, err)
-			}
-			h.path.unlock()
+			dirtyFiles[h.file], err = true, errOpenWriters
 		}
 	}
+	ctx, cancel := f.newRequestContext()
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(renameParallelism)
+	for s := range dirtyFiles {
+		f.Logger.Error("discarded changes that are not stored", "path", f.paths.getPath(s.owner), "size", s.size.Load())
+	}
+	for s := range dirtyFiles {
+		group.Go(func() error {
+			// An upload holds the lock for as long as the store takes.
+			for !s.owner.mu.TryLock() {
+				if err := clock.Sleep(ctx, 10*time.Millisecond); err != nil {
+					return err
+				}
+			}
+			defer s.owner.unlock()
+			if s.isDirty.Load() {
+				f.keepDroppedContentLocked(ctx, s)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
 	return err
 }
 

@@ -35,6 +35,8 @@ type handle struct {
 	// The fields below are guarded by path.mu.
 
 	state openState
+	// isReleased is set while the upload that follows the RELEASE is being repeated.
+	isReleased bool
 	// savedName is the file that saveContentLocked has created, or "".
 	savedName string
 	// isOverwritten is set on a read-only handle once O_TRUNC has discarded the bytes that it was reading.
@@ -63,11 +65,20 @@ func (f *fileSystem) createFile(path object.Path, in *gofuse.CreateIn, out *gofu
 	f.paths.retain(p)
 	s.isExclusive = s.isExclusive || in.Flags&syscall.O_EXCL != 0
 	n := f.nodes.referenceShared(s)
+	if !s.hasWriter() && !isOpenForUpdates(in.Flags) {
+		s.truncation = truncationCreated
+	}
 	s.markChanged(f.openSharedLocked(s, in.Pid, in.Flags, true, &out.OpenOut), 0)
 	f.directoryTimes.recordChange(getParent(path))
 	f.createStreaks.recordCreate(path)
 	f.fillEntry(n, path, &out.EntryOut)
 	return nil
+}
+
+// isOpenForUpdates reports whether an open with flags would append to an existing file, or read and change it. Its new file is
+// like a change in place, which a kill stores: a database needs its journal to undo the other changes.
+func isOpenForUpdates(flags uint32) bool {
+	return flags&(syscall.O_TRUNC|syscall.O_EXCL) == 0 && flags&(syscall.O_APPEND|syscall.O_RDWR) != 0
 }
 
 // Open never lets a writer use the inode of a version, whose size and pages the kernel would change under its readers.
@@ -179,7 +190,7 @@ func (f *fileSystem) openSharedLocked(s *sharedFile, pid, flags uint32, isWriter
 		s.discardSpool()
 		s.size.Store(0)
 		s.hasAppend = false
-		s.truncation = truncationVisible
+		s.truncation = truncationCreated
 		if s.base.Size > 0 && s.owner.path != "" {
 			s.truncation = truncationUnclosed
 			s.clearChanges()

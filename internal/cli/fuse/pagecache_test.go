@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
@@ -62,18 +64,21 @@ func testRenameWithoutWriteBack(f fixture) {
 	f.checkStored("g", absent)
 }
 
-// The write-back of a rename waits for the download of the file.
+// The write-back of a rename waits for another process's upload of the file.
 func testKillDuringWriteBack(f fixture) {
 	f = f.startOwnMount()
-	a := f.newAgent()
-	f.putDirectly("f", "a")
-	f.mapFile(a, "f", 1)
+	a, writer := f.newAgent(), f.newAgent()
+	f.put("d/f", []byte("a"))
+	f.mapFile(a, "d/f", 1)
 	f.checkCall(a, systemCall{Operation: "increment", Length: 1}, 0)
-	clustertest.RunCommand(f, f.cluster, "evict", "s3://"+string(f.prefix))
-	id, err := f.control.AddFault(f.Context(), emulator.Fault{Kind: emulator.FaultHoldRequest, Prefix: f.prefix, Operations: []string{"GetObject"}})
+	descriptor := f.openInAgent(writer, "d/f", unix.O_WRONLY)
+	f.writeInAgent(writer, descriptor, "c")
+	id, err := f.control.AddFault(f.Context(), emulator.Fault{Kind: emulator.FaultHoldRequest, Prefix: f.prefix, Operations: []string{"PutObject"}})
 	f.check(err)
-	f.check(a.encoder.Encode(systemCall{Operation: "rename", Root: f.root, Name: "f", NewName: "g"}))
+	f.check(writer.encoder.Encode(systemCall{Operation: "fsync", Descriptor: descriptor}))
 	f.check(f.control.WaitForFault(f.Context(), id, 1))
+	f.check(a.encoder.Encode(systemCall{Operation: "rename", Root: f.root, Name: "d", NewName: "e"}))
+	f.waitUntil("the write-back waits for the mount", func() bool { return isBlockedInOpen(f.mount.PID()) })
 	f.mount.Signal(syscall.SIGKILL)
 	f.check(a.connection.SetDeadline(time.Now().Add(20 * time.Second)))
 	var result callResult
@@ -81,6 +86,23 @@ func testKillDuringWriteBack(f fixture) {
 	_ = unix.Unmount(f.root, unix.MNT_FORCE|unix.MNT_DETACH)
 	f.check(err)
 	f.checkError(result.Errno, unix.ECONNABORTED)
+}
+
+// isBlockedInOpen reports whether a thread of a process or of its children waits in openat.
+func isBlockedInOpen(processID int) bool {
+	processes, _ := procfs.AllProcs()
+	for _, process := range processes {
+		if stat, err := process.Stat(); err != nil || (process.PID != processID && stat.PPID != processID) {
+			continue
+		}
+		names, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/syscall", process.PID))
+		for _, name := range names {
+			if call, _ := os.ReadFile(name); strings.HasPrefix(string(call), fmt.Sprint(unix.SYS_OPENAT, " ")) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (f fixture) lockInAgent(a *agent, descriptor, kind int, expected syscall.Errno) {

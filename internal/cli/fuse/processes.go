@@ -7,8 +7,8 @@ type processTable interface {
 	// find returns the process of a thread that is waiting for the reply to a request.
 	find(threadID uint32) process
 	// findOpeningProcesses searches for the descriptors of open that remain after a close by closer. otherOpens are the other opens
-	// of the path. The caller blocks every other FLUSH of the path meanwhile.
-	findOpeningProcesses(closer process, open openDescription, otherOpens []openDescription) openingProcesses
+	// of the path. The caller blocks every other FLUSH of the path meanwhile. Without isFull, only the opener and closer are searched.
+	findOpeningProcesses(closer process, open openDescription, otherOpens []openDescription, isFull bool) openingProcesses
 	// findInAncestry searches caller and its ancestors for a descriptor of open.
 	findInAncestry(caller process, open openDescription) presence
 }
@@ -61,7 +61,7 @@ type noProcesses struct{}
 
 func (noProcesses) find(uint32) process { return process{} }
 
-func (noProcesses) findOpeningProcesses(process, openDescription, []openDescription) openingProcesses {
+func (noProcesses) findOpeningProcesses(process, openDescription, []openDescription, bool) openingProcesses {
 	return openingProcesses{undetermined, undetermined, undetermined}
 }
 

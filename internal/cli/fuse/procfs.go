@@ -109,7 +109,7 @@ func runScan(timeout time.Duration, scan func() presence) presence {
 	}
 }
 
-func (t procTable) findOpeningProcesses(closer process, open openDescription, otherOpens []openDescription) openingProcesses {
+func (t procTable) findOpeningProcesses(closer process, open openDescription, otherOpens []openDescription, isFull bool) openingProcesses {
 	result := openingProcesses{opener: undetermined}
 	findIn := func(openingProcess process, timeout time.Duration) presence {
 		if openingProcess.id == closer.id && closer.state != processRunning {
@@ -125,6 +125,10 @@ func (t procTable) findOpeningProcesses(closer process, open openDescription, ot
 		result.closer = findIn(closer, closerScanTimeout)
 	}
 	result.anyProcess = max(result.opener, result.closer)
+	if !isFull {
+		result.anyProcess = max(result.anyProcess, undetermined)
+		return result
+	}
 	findInHeirs := func() presence { return t.findInHeirs(open, otherOpens) }
 	// A descriptor that moves to another number or process can escape one scan. The close that ends the move is blocked,
 	// so the second scan finds it.

@@ -1,8 +1,7 @@
 package fuse
 
 import (
-	"errors"
-	"io"
+	"context"
 	"os"
 	"slices"
 	"time"
@@ -19,8 +18,9 @@ const (
 // Release runs after the last close and the last munmap of a handle have returned.
 func (f *fileSystem) Release(_ <-chan struct{}, in *gofuse.ReleaseIn) {
 	id, h := in.Fh, f.handles.get(in.Fh) // go-fuse reuses in after the return.
+	removeLocks := func() { h.path.locks.removeFunc(func(lock fileLock) bool { return lock.handle == h }) }
 	removeHandle := func() {
-		h.path.locks.removeFunc(func(lock fileLock) bool { return lock.handle == h })
+		removeLocks()
 		f.paths.release(h.path)
 		f.nodes.unpin(h.node)
 		if h.origin != nil {
@@ -46,6 +46,8 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *gofuse.ReleaseIn) {
 		finish()
 		return
 	}
+	h.isReleased = true
+	removeLocks() // Their next holder joins the same file, so it need not wait for the store.
 	// The kernel limits the RELEASE requests in progress together with the reads ahead, so none may wait for an outage.
 	go func() {
 		for delay, shouldRetry := minReleaseRetryDelay, true; shouldRetry; delay = min(2*delay, maxReleaseRetryDelay) {
@@ -65,11 +67,14 @@ func (f *fileSystem) storeAfterCloseLocked(h *handle) (shouldRetry bool) {
 	s := h.file
 	if h.state.change != changeNone && h.state.phase == phasePending {
 		if err := f.storeLocked(s, causeRelease); s.isDirty.Load() {
-			f.saveContentLocked(h, err)
-			if hasGap := s.spoolError != nil && s.pages.unappliedLengths == nil; isOutage(err) && !hasGap {
+			if h.savedName == "" && s.spool != nil {
+				h.savedName = f.saveContentLocked(s, err)
+			}
+			if isOutage(err) && s.spoolError == nil {
 				return true
 			}
 			f.Logger.Error("gave up the upload after the last close", "path", s.owner.path, "saved_file", h.savedName, "error", err)
+			f.keepDroppedContentLocked(context.Background(), s)
 			s.needsRetry = true
 			return false
 		}
@@ -81,40 +86,14 @@ func (f *fileSystem) storeAfterCloseLocked(h *handle) (shouldRetry bool) {
 	return false
 }
 
-// saveContentLocked copies the content of h to a file in SpoolDirectory, once. Of a file whose spool has failed, it saves the
-// pages that a mapping has changed since, at their offsets.
-func (f *fileSystem) saveContentLocked(h *handle, uploadErr error) {
-	if h.savedName != "" {
-		return
-	}
-	s := h.file
-	isComplete, source := s.spoolError == nil, s.pages.unapplied
-	if isComplete {
-		source = s.spool
-	}
-	if source == nil {
-		f.Logger.Error("cannot save changes whose upload after the last close has failed", "path", s.owner.path, "error", uploadErr)
-		return
-	}
-	saved, err := os.CreateTemp(f.SpoolDirectory, "ringcache-unstored-")
-	if err == nil {
-		_, err = io.Copy(saved, io.NewSectionReader(source, 0, s.size.Load()))
-		if err = errors.Join(err, saved.Sync(), saved.Close()); err == nil {
-			f.Logger.Error("saved changes whose upload after the last close has failed",
-				"path", s.owner.path, "saved_file", saved.Name(), "is_complete", isComplete, "error", uploadErr)
-			h.savedName = saved.Name()
-			return
-		}
-		_ = os.Remove(saved.Name())
-	}
-	f.Logger.Error("cannot save changes whose upload after the last close has failed", "path", s.owner.path, "error", err)
-}
-
 // leaveSharedLocked removes h from its file. The unstored changes of a file end with its last writer.
 func (f *fileSystem) leaveSharedLocked(h *handle) {
 	s := h.file
 	s.handles = slices.DeleteFunc(s.handles, func(other *handle) bool { return other == h })
 	if s.isDirty.Load() && !s.hasWriter() {
+		if isReported := s.needsRetry && h.state.job < jobLostWriter; !isReported {
+			f.keepDroppedContentLocked(context.Background(), s)
+		}
 		f.Logger.Error("discarded changes that are not stored", "path", s.owner.path, "size", s.size.Load())
 		for _, reader := range s.handles {
 			reader.isOverwritten = true

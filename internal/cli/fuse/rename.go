@@ -139,12 +139,18 @@ func (f *fileSystem) listSources(directory object.Path) ([]object.Path, markerVe
 // moveFiles moves objects together with their handles and locks. A source that another client overwrites after its copy
 // counts as a new file, and stays. A commit marker must have its version in listedMarkers, unless this call stores it.
 func (f *fileSystem) moveFiles(pairs []transfer.Pair, listedMarkers markerVersions, callerID uint32) error {
-	var paths []object.Path
+	var sources, destinations []object.Path
 	for _, pair := range pairs {
-		paths = append(paths, pair.Source, pair.Destination)
+		sources, destinations = append(sources, pair.Source), append(destinations, pair.Destination)
 	}
-	locked, unlock := f.paths.lockAll(paths...)
+	locked, unlock := f.paths.lockAll(slices.Concat(sources, destinations)...)
 	defer unlock()
+	// The mover checks this too, but only after the open files are stored.
+	if slices.ContainsFunc(sources, func(source object.Path) bool { return len(locked[source].listFilesLocked()) > 0 }) {
+		if err := f.checkPathsAreMutable(sources...); err != nil {
+			return err
+		}
+	}
 	var group errgroup.Group
 	group.SetLimit(renameParallelism)
 	for _, pair := range pairs {

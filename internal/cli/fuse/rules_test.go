@@ -25,7 +25,42 @@ func TestFreshnessRules(t *testing.T) {
 	f := startCluster(t).startMount()
 	f.runInDirectory("immutable", testImmutablePrefix)
 	f.startSidecar().runInDirectory("immutable in a sidecar", testImmutablePrefix)
+	f.runInDirectory("unfinished-immutable-file", testUnfinishedImmutableFile)
 	f.runInDirectory("strict", testStrictPrefix)
+}
+
+// Only the writers of an immutable file know when it is complete.
+func testUnfinishedImmutableFile(f fixture) {
+	for name, call := range map[string]func(f fixture) error{
+		"rename":           func(f fixture) error { return os.Rename(f.getPath("run/data/f"), f.getPath("run/data/g")) },
+		"directory-rename": func(f fixture) error { return os.Rename(f.getPath("run"), f.getPath("renamed")) },
+		"fsync-of-reader":  func(f fixture) error { return f.open("run/data/f", os.O_RDONLY).Sync() },
+		"fsync-of-idle":    func(f fixture) error { return f.open("run/data/f", os.O_RDWR).Sync() },
+		"truncate":         func(f fixture) error { return os.Truncate(f.getPath("run/data/f"), 1) },
+	} {
+		for _, order := range []string{"rule-first", "open-first"} {
+			f.runInDirectory(name+"-"+order, func(f fixture) {
+				f.runShell("mkdir -p run/data")
+				if order == "rule-first" {
+					f.setRule("run/data/", "--immutable")
+				}
+				job := f.newAgent()
+				descriptors := []int{f.openInAgent(job, "run/data/f", createFlags), f.openInAgent(job, "run/mutable", createFlags)}
+				if order == "open-first" {
+					f.setRule("run/data/", "--immutable")
+				}
+				for _, descriptor := range descriptors {
+					f.writeInAgent(job, descriptor, "first;")
+				}
+				f.checkError(call(f), syscall.EACCES)
+				f.checkStored("run/data/f", absent)
+				f.checkStored("run/mutable", absent)
+				f.writeInAgent(job, descriptors[0], "second")
+				f.closeInAgent(job, descriptors[0], 0)
+				f.checkStored("run/data/f", "first;second")
+			})
+		}
+	}
 }
 
 func testImmutablePrefix(f fixture) {

@@ -46,6 +46,8 @@ type sharedFile struct {
 	truncation truncationState
 	// needsRetry is set from a failed close until the content is stored. Meanwhile every close tries to store it.
 	needsRetry bool
+	// isKept is set from keepDroppedContentLocked until the next change.
+	isKept bool
 	// isExclusive and hasAppend are set while the store lacks a creation with O_EXCL, or an append.
 	isExclusive, hasAppend bool
 	uncertain              uncertainUploads
@@ -74,6 +76,9 @@ func (s *sharedFile) describe(h *handle) fileState {
 func (s *sharedFile) isVisible() bool {
 	hasWriterUpTo := func(phase closePhase) bool {
 		return slices.ContainsFunc(s.handles, func(h *handle) bool { return h.isWriter && h.state.phase <= phase })
+	}
+	if s.truncation == truncationCreated && !s.needsRetry {
+		return s.hasWriter() // The kill of one process must not take the name from the others.
 	}
 	if s.pages.isMapped() {
 		return hasWriterUpTo(phaseFailed)
@@ -205,7 +210,6 @@ func (s *sharedFile) markChanged(h *handle, lockOwner uint64) {
 		p.outdatedFiles = slices.DeleteFunc(p.outdatedFiles, func(other *sharedFile) bool { return other == s })
 	}
 	s.markDirty()
-	s.pages.unappliedLengths = nil // While it is set, every other change fails, and leaves a gap.
 	h.state = h.state.recordChange(h.getChangeKind(), lockOwner)
 }
 
@@ -228,6 +232,7 @@ func (s *sharedFile) markChangedByMapping() {
 
 func (s *sharedFile) markDirty() {
 	s.isDirty.Store(true)
+	s.isKept = false
 	s.modifiedAt.Store(time.Now().UnixNano())
 	if s.truncation == truncationDeferred {
 		s.truncation = truncationVisible

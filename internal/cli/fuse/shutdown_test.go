@@ -33,6 +33,18 @@ func testShutdownWaitsForWriter(f fixture) {
 	f.checkStored("f", "late")
 }
 
+func testShutdownKeepsDroppedFiles(f fixture) {
+	f = f.startOwnMount("--timeout=2s")
+	a := f.newAgent()
+	f.writeInAgent(a, f.openInAgent(a, "f", createFlags), "half")
+	f.mount.Signal(syscall.SIGTERM)
+	if f.mount.Wait() == nil || f.countDiscards() != 1 {
+		f.Fatalf("the mount has logged %d discarded files, expected 1 and a failure", f.countDiscards())
+	}
+	f.checkStored("f", absent)
+	f.checkDropped("f", "half")
+}
+
 // The upload of a mapping's changes begins after munmap has returned, and outlasts the unmount or --timeout.
 func testShutdownAfterMunmap(f fixture) {
 	for key, stop := range map[string]func(fixture){

@@ -40,26 +40,6 @@ func (f *fileSystem) loadSpoolLocked(s *sharedFile, maxSize int64) error {
 	return nil
 }
 
-// repairSpoolLocked repeats a download that an outage has failed during the write-back of a mapping, which may have had no
-// caller to tell.
-func (f *fileSystem) repairSpoolLocked(s *sharedFile) {
-	if s.pages.unappliedLengths == nil {
-		return
-	}
-	spool, err := newSpoolFile(f.SpoolDirectory)
-	if err == nil {
-		err = f.downloadBaseLocked(s, spool, s.base.Size)
-	}
-	if err == nil {
-		err = s.pages.replayUnapplied(spool)
-	}
-	if s.spoolError = err; err == nil {
-		s.spool = spool
-	} else if spool != nil {
-		_ = spool.Close()
-	}
-}
-
 func (f *fileSystem) downloadBaseLocked(s *sharedFile, spool *spoolFile, maxSize int64) error {
 	if s.owner.path == "" {
 		return syscall.ESTALE
@@ -124,17 +104,20 @@ func (f *fileSystem) readShared(h *handle, buffer []byte, offset int64, isDirect
 	s.owner.mu.Lock()
 	defer s.owner.unlock()
 	if !isDirect {
+		// Any page can be changed later, and its write-back has no caller to tell that the base is no longer available.
+		if s.spool == nil && s.hasWriter() && !h.isOverwritten {
+			if err := f.loadSpoolLocked(s, s.size.Load()); err != nil {
+				return nil, err
+			}
+		}
 		f.refreshBaseLocked(s) // Any process that has the descriptor can write to a mapping.
 		s.pages.recordFill(offset, len(buffer))
 	}
 	buffer = buffer[:max(0, min(int64(len(buffer)), s.size.Load()-offset))]
-	f.repairSpoolLocked(s)
 	var err error
 	switch {
 	case h.isOverwritten:
 		err = syscall.ESTALE
-	case s.pages.unappliedLengths != nil: // A page of the base would undo the kept changes at its next write-back.
-		err = s.spoolError
 	case len(buffer) == 0:
 	case s.spool != nil:
 		_, err = s.spool.ReadAt(buffer, offset)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"syscall"
 	"time"
@@ -54,6 +55,10 @@ func retryUnapplied[Result any](send func() (Result, error)) (Result, error) {
 // errBaseReplaced is the failure of an upload with replaceBaseFirst.
 var errBaseReplaced = errors.New("another client has replaced the version that the file was opened on")
 
+// errReplacedAfterUnknownOutcome is a conflict for which ESTALE and EEXIST would wrongly claim that nothing was stored. Unlike
+// the earlier failure, it is not transient.
+var errReplacedAfterUnknownOutcome = errors.New("the file was replaced after an upload with an unknown outcome")
+
 // storeLocked returns nil once the store holds the content, or the file is unlinked.
 func (f *fileSystem) storeLocked(s *sharedFile, cause uploadCause) error {
 	err := f.tryStoreLocked(s, cause)
@@ -66,7 +71,6 @@ func (f *fileSystem) storeLocked(s *sharedFile, cause uploadCause) error {
 // tryStoreLocked is storeLocked, but returns errBaseReplaced instead of planning the upload again. That happens at most
 // once for the same content.
 func (f *fileSystem) tryStoreLocked(s *sharedFile, cause uploadCause) error {
-	f.repairSpoolLocked(s)
 	switch {
 	case s.spoolError != nil:
 		return s.spoolError
@@ -98,7 +102,7 @@ func (f *fileSystem) tryStoreLocked(s *sharedFile, cause uploadCause) error {
 	case !isFailedCondition(err):
 		return err
 	case s.uncertain.err != nil:
-		return s.uncertain.err // ESTALE and EEXIST would claim that nothing was stored.
+		return fmt.Errorf("%w: %s", errReplacedAfterUnknownOutcome, s.uncertain.err.Error())
 	case s.base.Exists():
 		return syscall.ESTALE
 	}

@@ -25,7 +25,6 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *gofuse.WriteIn, data []byte) (
 	if isAppend {
 		offset, s.hasAppend = s.size.Load(), true
 	}
-	hadSpoolError := s.spoolError != nil
 	err := f.changeLocked(s, math.MaxInt64, func() (err error) {
 		if isMapped {
 			err = s.pages.writeBack(s.spool, data, offset)
@@ -37,12 +36,6 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *gofuse.WriteIn, data []byte) (
 		}
 		return err
 	})
-	if isMapped && err != nil {
-		if !hadSpoolError && s.spool == nil && isOutage(err) {
-			s.pages.unappliedLengths = map[int64]int{}
-		}
-		s.pages.keepUnapplied(f.SpoolDirectory, data, offset)
-	}
 	if isMapped {
 		s.markChangedByMapping()
 	} else {
@@ -125,6 +118,9 @@ func (f *fileSystem) truncatePath(n *node, key reservationKey, lockOwner uint64,
 	}
 	h := &handle{path: p, file: s, isWriter: true}
 	if err := p.locks.checkChangeIsUnlocked(h, lockOwner); err != nil {
+		return err
+	}
+	if err := f.checkStoreByNonWriterLocked(s); err != nil {
 		return err
 	}
 	// A failure up to here leaves the file usable for its other writers.

@@ -136,6 +136,8 @@ func TestNamespace(t *testing.T) {
 	f.runInDirectory("properties", testChangesKeepProperties)
 	f.runInDirectory("unreadable-tags", testUnreadableTags)
 	f.runInDirectory("outage-after-close", testOutageAfterClose)
+	f.runInDirectory("lock-during-outage-after-close", testLockDuringOutageAfterClose)
+	f.runInDirectory("conflict-after-outage-after-close", testConflictAfterOutageAfterClose)
 	f.runInDirectory("undiscovered-version-and-killed-writer", testUndiscoveredVersionAndKilledWriter)
 	f.runInDirectory("queued-overwrites", testQueuedOverwrites)
 	f.runInDirectory("missed-direct-write", testMissedDirectWrite)

@@ -1,0 +1,224 @@
+//go:build fuse
+
+package fuse_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
+	"github.com/loxbridge/ringcache/internal/tools/emulator"
+)
+
+const createFlags = unix.O_WRONLY | unix.O_CREAT | unix.O_TRUNC
+
+func TestKilledWriters(t *testing.T) {
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
+	f := startCluster(t).startMount()
+	f.runInDirectory("new-file", testKilledWriterOfNewFile)
+	f.runInDirectory("after-subprocess", testKillAfterSubprocess)
+	f.runInDirectory("log-and-journal", testKilledWriterOfLogOrJournal)
+	f.runInDirectory("redirection", testRedirectionToNewFile)
+	f.runInDirectory("killed-child", testKilledChildOfCreator)
+	f.runInDirectory("orphan", testOrphanOfKilledCreator)
+	f.runInDirectory("unavailable-trash", testKillWithoutTrash)
+	f.runInDirectory("shutdown", testShutdownKeepsDroppedFiles)
+	f.runInDirectory("known-issue-equal-rerun", testEqualRerunDuringUploadOfKilledCommand)
+	if os.Geteuid() == 0 {
+		f = f.startSidecar()
+		f.runInDirectory("known-issue-unseen-kill", testUnseenKill)
+		f.runInDirectory("known-issue-unseen-duplicate", testUnseenDuplicateOfImmutableFile)
+	}
+}
+
+// checkDropped requires that the trash has the unstored content of key, and that the store has no sibling for it.
+func (f fixture) checkDropped(key, expected string) {
+	f.Helper()
+	entries := slices.DeleteFunc(clustertest.ListTrash(f, f.cluster, f.prefix), func(entry client.TrashEntry) bool {
+		return !entry.Path.HasPrefix(f.getObjectPath("." + key + ".unstored-"))
+	})
+	if len(entries) != 1 {
+		f.Fatalf("the trash has the copies %+v of the unstored content of %s, expected 1", entries, key)
+	}
+	clustertest.RequireRetained(f, f.cluster, entries[0].Path, []byte(expected))
+	f.checkStored(string(entries[0].Path[len(f.prefix):]), absent)
+}
+
+func testKilledWriterOfNewFile(f fixture) {
+	for key, test := range map[string]struct {
+		flags             int
+		previous, written string
+	}{
+		"new":       {createFlags, absent, "half"},
+		"plain":     {unix.O_WRONLY | unix.O_CREAT, absent, "half"},
+		"exclusive": {unix.O_RDWR | unix.O_CREAT | unix.O_EXCL, absent, "half"},
+		"streamed":  {createFlags, absent, strings.Repeat("x", 9<<20)},
+		"was-empty": {createFlags, "", "half"},
+		"replaced":  {createFlags, "old", "half"},
+	} {
+		if test.previous != absent {
+			f.put(key, []byte(test.previous))
+		}
+		job := f.newAgent()
+		f.writeInAgent(job, f.openInAgent(job, key, test.flags), test.written)
+		f.check(job.kill())
+		f.checkStored(key, test.previous)
+		f.checkMounted(key, test.previous)
+		f.checkDropped(key, test.written)
+	}
+	f.checkNames("", "replaced", "was-empty")
+}
+
+// The subprocess closes its copy of the descriptor before the first write.
+func testKillAfterSubprocess(f fixture) {
+	for key, flags := range map[string]int{"truncated": createFlags, "exclusive": unix.O_WRONLY | unix.O_CREAT | unix.O_EXCL} {
+		job := f.newAgent()
+		descriptor := f.openInAgent(job, key, flags)
+		f.forkAgent(job).exit()
+		f.checkStored(key, absent)
+		f.checkMounted(key, "")
+		f.writeInAgent(job, descriptor, "half")
+		f.check(job.kill())
+		f.checkStored(key, absent)
+	}
+}
+
+// SQLite without fsync needs its new journal to undo the changes in place that the kill stores.
+func testKilledWriterOfLogOrJournal(f fixture) {
+	for key, flags := range map[string]int{"log": unix.O_WRONLY | unix.O_APPEND, "journal": unix.O_RDWR} {
+		job := f.newAgent()
+		f.writeInAgent(job, f.openInAgent(job, key, flags|unix.O_CREAT), "record")
+		f.check(job.kill())
+		f.checkStored(key, "record")
+	}
+}
+
+func testRedirectionToNewFile(f fixture) {
+	redirect := func(key string, flags int) (job *agent, duplicate int) {
+		job = f.newAgent()
+		descriptor := f.openInAgent(job, key, flags)
+		duplicate = f.checkCall(job, systemCall{Operation: "dup", Descriptor: descriptor}, 0)
+		f.closeInAgent(job, descriptor, 0)
+		return job, duplicate
+	}
+	for key, output := range map[string]string{"exited": "output", "exited-silently": "", "killed": "output", "killed-silently": ""} {
+		job, descriptor := redirect(key, createFlags)
+		f.forkAgent(job).exit()
+		f.checkStored(key, absent)
+		f.checkMounted(key, "")
+		f.writeInAgent(job, descriptor, output)
+		if strings.HasPrefix(key, "killed") {
+			f.check(job.kill())
+		}
+		job.exit()
+		f.checkStored(key, output)
+	}
+
+	launcher, descriptor := redirect("launched", createFlags)
+	command := f.forkAgent(launcher, descriptor)
+	f.closeInAgent(launcher, descriptor, 0)
+	f.checkStored("launched", absent)
+	command.exit()
+	f.checkStored("launched", "")
+
+	job, descriptor := redirect("superseded", createFlags)
+	f.put("superseded", []byte("later"))
+	f.closeInAgent(job, descriptor, 0)
+	f.checkStored("superseded", "later")
+
+	// A shell with noclobber takes a lock in this way.
+	redirect("lock", createFlags|unix.O_EXCL)
+	f.checkStored("lock", "")
+}
+
+func testKilledChildOfCreator(f fixture) {
+	for _, written := range []string{"", "child"} {
+		key, parent := "result-"+written, f.newAgent()
+		descriptor := f.openInAgent(parent, key+".tmp", createFlags)
+		child := f.forkAgent(parent, descriptor)
+		f.writeInAgent(child, descriptor, written)
+		f.check(child.kill())
+		f.checkStored(key+".tmp", absent)
+		f.checkMounted(key+".tmp", written)
+		f.checkCall(parent, systemCall{Operation: "rename", Name: key + ".tmp", NewName: key}, 0)
+		f.closeInAgent(parent, descriptor, 0)
+		f.checkStored(key, written)
+	}
+}
+
+// The workers of a data loader outlive their parent for a moment.
+func testOrphanOfKilledCreator(f fixture) {
+	parent := f.newAgent()
+	descriptor := f.openInAgent(parent, "f", createFlags)
+	f.writeInAgent(parent, descriptor, "half")
+	orphan := f.forkAgent(parent, descriptor)
+	f.check(parent.kill())
+	f.checkAbsent("f")
+	orphan.exit()
+	f.checkStored("f", absent)
+	f.checkDropped("f", "half")
+}
+
+func testKillWithoutTrash(f fixture) {
+	f.runShell("mkdir immutable")
+	f.setRule("immutable/", "--immutable")
+	for _, key := range []string{"immutable/f", "outage"} {
+		job := f.newAgent()
+		f.writeInAgent(job, f.openInAgent(job, key, createFlags), "half")
+		if key == "outage" {
+			f.addFault(emulator.FaultError, 0, "PutObject")
+		}
+		f.check(job.kill())
+		f.checkEqual("the saved file", f.readFile(f.waitForSavedFile(key)), "half")
+		f.checkNames("immutable")
+		f.checkStored(key, absent)
+	}
+}
+
+func testEqualRerunDuringUploadOfKilledCommand(f fixture) {
+	job := f.newAgent()
+	f.put("f", []byte("complete"))
+	descriptor := f.openInAgent(job, "f", createFlags)
+	f.closeInAgent(job, f.checkCall(job, systemCall{Operation: "dup", Descriptor: descriptor}, 0), 0)
+	f.writeInAgent(job, descriptor, "half")
+	id, err := f.control.AddFault(f.Context(), emulator.Fault{
+		Kind: emulator.FaultHoldRequest, Prefix: f.getObjectPath("f"), Operations: []string{"PutObject"}, Count: 1, Delay: time.Minute,
+	})
+	f.check(errors.Join(err, unix.Kill(job.pid, unix.SIGKILL)))
+	f.check(f.control.WaitForFault(f.Context(), id, 1))
+	f.putDirectly("f", "complete")
+	f.clearFaults()
+	job.exit()
+	f.checkRetained("f", "complete")
+	knownissue.Check(f.T, f.readStored("f") == "complete", "a killed command does not replace a rerun's output that equals the earlier version")
+}
+
+func testUnseenKill(f fixture) {
+	job := f.newAgent()
+	f.writeInAgent(job, f.openInAgent(job, "f", createFlags), "half")
+	f.check(job.kill())
+	knownissue.Check(f.T, f.readStored("f") == absent, "a killed writer in another PID namespace publishes nothing")
+}
+
+func testUnseenDuplicateOfImmutableFile(f fixture) {
+	f.setRule("", "--immutable")
+	job := f.newAgent()
+	descriptor := f.openInAgent(job, "f", createFlags)
+	f.writeInAgent(job, descriptor, "first;")
+	f.closeInAgent(job, f.checkCall(job, systemCall{Operation: "dup", Descriptor: descriptor}, 0), 0)
+	f.callAgent(job, systemCall{Operation: "write", Descriptor: descriptor, Data: "second"})
+	job.exit()
+	stored := f.readStored("f")
+	knownissue.Check(f.T, stored == "first;second", fmt.Sprintf("the close of a duplicate does not finish an immutable file (it has %q)", stored))
+}
