@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -21,7 +22,8 @@ type TrashEntry = native.TrashEntry
 type RestoreOptions struct {
 	// ID selects a copy. The default is the newest.
 	ID string
-	// Destination is where the copy is written. The default is its own path.
+	// Destination is where the copy is written. The default is its own path. A final slash makes it a directory,
+	// in which the copy keeps its name.
 	Destination Path
 	// Replace permits an existing destination, whose version is first copied to the trash.
 	Replace bool
@@ -74,6 +76,9 @@ func (c *Client) RestoreFromTrash(ctx context.Context, path Path, options Restor
 		return TrashEntry{}, err
 	}
 	destination := cmp.Or(options.Destination, path)
+	if strings.HasSuffix(string(destination), "/") {
+		destination += path[strings.LastIndexByte(string(path), '/')+1:]
+	}
 	if err := c.Sync(ctx, destination); err != nil {
 		return TrashEntry{}, err
 	}

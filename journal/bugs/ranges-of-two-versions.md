@@ -27,3 +27,6 @@ which read of an open file is its first.
 
 `test_reader_is_refused_after_another_has_started_over` is expected to fail. Refusing the first row would leave no way to read a file again after an overwrite, and refusing the second would refuse every first range.
 Threads do not tell readers apart, since zarr and pyarrow read from pools, and neither passes a version or any other state with a range.
+
+**Marked test.** `test_two_readers_in_one_process_do_not_combine_versions` shows the case of two readers, and is expected to fail. Its calls are an index, an overwrite, the index again, and a range.
+If one reader made them, the range belongs to the new index and must be served. If a second reader read the new index, it belongs to the old one and must be refused.

@@ -6,6 +6,8 @@ import inspect
 import os
 import pathlib
 import pickle
+import shutil
+import unittest.mock
 
 import fsspec
 import pandas
@@ -59,7 +61,7 @@ MUTATIONS = {
     "write_text": ("a", "new"),
     "start_transaction": (),
 }
-# The file system has no directories to make or remove. `open` and `get_mapper` have their own tests.
+# Making or removing a directory changes no object. `open` and `get_mapper` have their own tests.
 OTHER_METHODS = """
     cat cat_file cat_ranges checksum created disk_usage download du end_transaction exists expand_path find get get_file
     get_mapper glob head info invalidate_cache isdir isfile lexists listdir ls makedir makedirs mkdir mkdirs modified
@@ -96,7 +98,8 @@ def test_opening_for_writing_is_refused(cluster, cache, directory, root):
 
 def test_changes_through_a_mapper_or_an_outer_layer_are_refused(cluster, cache, directory, root):
     mapper, outer = cache.get_mapper(root), fsspec.filesystem("dir", path=root, fs=cache, skip_instance_cache=True)
-    for change in (lambda: mapper.update(a=b"new"), lambda: mapper.delitems(["a"]), lambda: outer.mv("a", "b")):
+    deletions = (mapper.clear, lambda: mapper.pop("a"), lambda: mapper.delitems(["a"]))
+    for change in (*deletions, lambda: mapper.update(a=b"new"), lambda: outer.mv("a", "b")):
         with pytest.raises(ringcache.RingcacheError, match=REMEDY):
             change()
     assert_unchanged(cluster, cache, directory, root)
@@ -173,10 +176,45 @@ def run_during_next_download(monkeypatch, action):
     monkeypatch.setattr(ringcache.FileReader, "read", read_and_run)
 
 
-def test_copy_is_reused(client, cache, directory, root, read_file):
+def test_copy_is_reused(cache, root, read_file, monkeypatch):
     assert read_file(cache, root + "/a") == b"a"
+    run_during_next_download(monkeypatch, lambda: pytest.fail("the file was downloaded again"))
+    assert read_file(cache, root + "/a") == b"a"
+
+
+def test_copy_follows_writes_and_deletes(client, cache, directory, root, read_file):
+    assert read_file(cache, root + "/a") == b"a"
+    client.write(directory + "/a", b"b")
+    assert read_file(cache, root + "/a") == b"b"
     client.delete(directory + "/a")
-    assert read_file(cache, root + "/a") == b"a"
+    with pytest.raises(FileNotFoundError):
+        read_file(cache, root + "/a")
+
+
+@pytest.mark.parametrize("protocol", CACHE_PROTOCOLS)
+def test_outdated_copy_in_a_read_only_directory_is_downloaded_once(client, directory, tmp_path, monkeypatch, protocol):
+    storage, path = [str(tmp_path / name) for name in ("first", "last")], directory + "/a"
+    client.write(path, b"old")
+    create_cache(protocol, cache_storage=storage[0]).cat_file(path)
+    client.write(path, b"new")
+    cache = create_cache(protocol, cache_storage=storage)
+    assert cache.cat_file(path) == b"new"
+    run_during_next_download(monkeypatch, lambda: pytest.fail("the file was downloaded again"))
+    assert cache.cat_file(path) == b"new"
+
+
+def test_removed_cache_directory_is_no_absent_object(cache, root, tmp_path, monkeypatch):
+    run_during_next_download(monkeypatch, lambda: [shutil.rmtree(child) for child in tmp_path.iterdir()])
+    with pytest.raises(ringcache.RingcacheError, match="local operation"):
+        cache.cat_file(root + "/a")
+
+
+def test_copy_whose_write_back_fails_is_not_kept(cache, root, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fdatasync", unittest.mock.Mock(side_effect=OSError(errno.EIO, "write-back has failed")))
+        with pytest.raises(OSError, match="write-back"):
+            cache.cat_file(root + "/a")
+    assert not cache._check_file(root + "/a")
 
 
 def test_reads_that_need_the_size_of_a_copy(client, cache, directory, root):
@@ -190,7 +228,8 @@ def test_reads_that_need_the_size_of_a_copy(client, cache, directory, root):
 def test_open_local_returns_a_complete_copy(client, directory, tmp_path):
     client.write(directory + "/a", b"a")
     name = fsspec.open_local(f"simplecache::ringcache://{directory}/a", simplecache={"cache_storage": str(tmp_path)})
-    assert (os.listdir(tmp_path), pathlib.Path(name).read_bytes()) == ([os.path.basename(name)], b"a")
+    assert set(os.listdir(tmp_path)) == {os.path.basename(name), ".ringcache-versions"}
+    assert pathlib.Path(name).read_bytes() == b"a"
 
 
 def test_reader_gets_no_unfinished_download(cache, root, monkeypatch, read_file):
@@ -253,19 +292,16 @@ def test_failed_refresh_validates_no_old_copy(cluster, client, directory):
 
 
 @pytest.mark.parametrize("protocol", CACHE_PROTOCOLS)
-def test_copy_with_a_tombstone_is_downloaded_again(client, directory, tmp_path, protocol, read_file):
-    """The cache's directory is as a write through it used to leave it."""
+def test_copy_that_its_record_does_not_describe_is_replaced(client, directory, tmp_path, protocol, read_file):
+    """Another process has replaced the copy and not yet its record, and then an earlier release has left no record."""
     cache, path = create_cache(protocol, cache_storage=str(tmp_path)), directory + "/a"
-    client.write(path, b"old")
-    with cache.open(path) as file:
-        tombstone = tmp_path / ".ringcache-outdated" / os.path.basename(file.name)
-    tombstone.parent.mkdir()
-    tombstone.touch()
-    for name in (file.name, tombstone):
-        os.utime(name, (1000, 1000))
     client.write(path, b"new")
+    with cache.open(path) as file:
+        (tmp_path / "other").write_bytes(b"old")
+        os.replace(tmp_path / "other", file.name)
     assert read_file(cache, path) == b"new"
-    client.delete(path)
+    pathlib.Path(file.name).write_bytes(b"old")
+    shutil.rmtree(tmp_path / ".ringcache-versions")
     assert read_file(cache, path) == b"new"
 
 

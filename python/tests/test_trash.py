@@ -96,3 +96,10 @@ def test_copies_are_listed_and_restored(cluster, client, directory):
     with pytest.raises(FileNotFoundError, match="the trash has no copy"):
         client.restore(path + ".absent")
     assert isinstance(entries[0], ringcache.TrashEntry)
+
+
+def test_restore_to_a_directory_keeps_the_name(cluster, client, file_system, directory):
+    cluster.write_to_store(path := directory + "/table/part", b"rows")
+    client.delete(path)
+    client.restore(path, destination=directory + "/recovered/")
+    assert file_system.cat(directory, recursive=True) == {directory + "/recovered/part": b"rows"}

@@ -1,5 +1,6 @@
 """Reads of one file in several ranges, around an overwrite."""
 
+import contextlib
 import functools
 import io
 import multiprocessing
@@ -154,3 +155,12 @@ def test_first_chunk_does_not_follow_the_old_index(client, file_system, path):
     client.write(path, b"new chunk, new index")
     with pytest.raises(ringcache.VersionChangedError):
         file_system.cat_file(path, 0, 9)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the calls of two readers equal those of one that has started over")
+def test_two_readers_in_one_process_do_not_combine_versions(client, file_system, path):
+    first_index = file_system.cat_file(path, -9)
+    client.write(path, b"new chunk, new index")
+    file_system.cat_file(path, -9)  # by the second reader
+    with contextlib.suppress(ringcache.VersionChangedError):
+        assert (first_index, file_system.cat_file(path, 1, 9)) == (b"old index", b"ld chunk")

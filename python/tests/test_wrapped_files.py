@@ -12,6 +12,7 @@ import zipfile
 from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
+import pandas
 import pytest
 from local_cluster import BEYOND_READ_AHEAD_SIZE, read_retained_copies
 
@@ -391,3 +392,34 @@ def test_transaction_that_ends_in_a_handler_stores_closed_files(file_system, ope
     except KeyError:
         file_system.end_transaction()
     assert file_system.cat_file(f"{directory}/file") == b"new"
+
+
+@pytest.mark.parametrize("encoding", ["utf-16", "utf-32", "utf-8-sig"])
+@pytest.mark.parametrize("compression", [None, "gzip", "zip"])
+def test_every_text_wrapper_writes_one_byte_order_mark(file_system, open_file, directory, encoding, compression):
+    with open_file(directory + "/opened", "w", encoding=encoding, compression=compression) as file:
+        file.write("Ä")
+    binary_file = file_system.open(directory + "/wrapped", "wb", compression=compression)
+    with io.TextIOWrapper(binary_file, encoding=encoding) as file:
+        file.write("Ä")
+    for name in ("opened", "wrapped"):
+        assert file_system.open(f"{directory}/{name}", compression=compression).read() == "Ä".encode(encoding)
+
+
+def test_compressed_text_that_is_appended_has_one_byte_order_mark(client, open_file, directory):
+    for _ in range(2):
+        with open_file(directory + "/file", "a", encoding="utf-16", compression="gzip") as file:
+            file.write("Ä")
+    assert gzip.decompress(client.read(directory + "/file")) == "ÄÄ".encode("utf-16")
+
+
+def test_pandas_reads_its_utf16(directory):
+    url, frame = f"ringcache://{directory}/table.csv", pandas.DataFrame({"name": ["Zoë"]})
+    frame.to_csv(url, encoding="utf-16", index=False)
+    pandas.testing.assert_frame_equal(pandas.read_csv(url, encoding="utf-16"), frame)
+
+
+@pytest.mark.parametrize(("mode", "compression"), WRAPPINGS)
+def test_streamed_file_is_not_seekable(open_file, directory, mode, compression):
+    with open_file(directory + "/file", mode, compression=compression) as file:
+        assert not file.seekable()

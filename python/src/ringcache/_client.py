@@ -285,7 +285,8 @@ class Client:
     ) -> TrashEntry:
         """Write a retained copy of `path`, by default the newest, to `destination`, by default `path`.
 
-        An existing destination raises FileExistsError. With `replace`, it goes to the trash instead.
+        A `destination` with a final slash is a directory. An existing destination raises FileExistsError.
+        With `replace`, it goes to the trash instead.
         """
         options = [encode_text(entry_id or ""), encode_path(destination or ""), encode_flag(replace)]
         return decode_trash_entry(*self._sidecar.call([b"restore", encode_path(path), *options], path))

@@ -34,7 +34,8 @@ class _Codec:
         if not isinstance(file, AtomicWriter):
             return self.wrap_file(file, *arguments, **options)
         self._check_mode(file)
-        return CompressedWriter(file, self.wrap_file(file, *arguments, **options))
+        is_new = file.tell() == 0
+        return CompressedWriter(file, self.wrap_file(file, *arguments, **options), is_new=is_new)
 
 
 def adapt_codecs() -> None:

@@ -1,4 +1,6 @@
+import contextlib
 import errno
+from collections.abc import Iterator
 from typing import TypeVar
 
 _T = TypeVar("_T")
@@ -43,3 +45,12 @@ def unwrap_result(result: _T | OSError) -> _T:
     if isinstance(result, OSError):
         raise result
     return result
+
+
+@contextlib.contextmanager
+def report_local_failure(path: str | None) -> Iterator[None]:
+    """Callers take FileNotFoundError for a worker's answer, so a local file that is missing must not raise it."""
+    try:
+        yield
+    except (FileNotFoundError, NotADirectoryError, FileExistsError) as error:
+        raise RingcacheError(errno.EIO, f"a local operation has failed: {error}", path) from error

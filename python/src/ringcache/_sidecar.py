@@ -13,7 +13,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
 
-from ._errors import InternalError, decode_error
+from ._errors import InternalError, decode_error, report_local_failure
 
 _BINARY = Path(__file__).parent / "bin" / "ringcache"
 _PROTOCOL_VERSION = b"2"  # protocolVersion in Go package `sidecar`
@@ -153,7 +153,7 @@ class Sidecar:
         command = [str(_BINARY), "sidecar"]
         if (environment.get("RINGCACHE_TLS"), environment.get("RINGCACHE_TLS_CA")) == ("False", ""):
             command.append("--tls-ca=")  # An empty variable does not override the configuration file.
-        with remote:
+        with remote, report_local_failure(None):
             self._process = subprocess.Popen(command, stdin=remote.fileno(), stdout=subprocess.DEVNULL, env=environment)
         return local
 

@@ -8,7 +8,7 @@ import shutil
 import tempfile
 from typing import TYPE_CHECKING
 
-from ._errors import VersionChangedError
+from ._errors import VersionChangedError, report_local_failure
 from ._modes import is_update
 from ._types import Version
 from ._writer import WRITE_CHUNK_SIZE, AtomicWriter
@@ -23,7 +23,7 @@ class _Spool:
     def __init__(self) -> None:
         self._file = tempfile.TemporaryFile(buffering=0, prefix="ringcache-")  # noqa: SIM115
         self._process_id = os.getpid()
-        self.size = 0
+        self.size, self._is_synced = 0, True
 
     def close(self) -> None:
         self._file.close()
@@ -32,6 +32,12 @@ class _Spool:
         if self._process_id != os.getpid():
             raise ValueError("the file was opened before a fork, and belongs to the parent process")
         return self._file.fileno()
+
+    def sync(self) -> None:
+        """Call this before a read. Pages whose write-back has failed can read as zeros, and only a sync reports it."""
+        if not self._is_synced:
+            os.fdatasync(self._get_descriptor())
+            self._is_synced = True
 
     def read_at(self, offset: int, length: int) -> bytes:
         chunks, end = [], min(offset + length, self.size)
@@ -42,6 +48,7 @@ class _Spool:
 
     def write_at(self, offset: int, view: memoryview) -> None:
         while view:
+            self._is_synced = False
             byte_count = os.pwrite(self._get_descriptor(), view, offset)
             offset, view = offset + byte_count, view[byte_count:]
             self.size = max(self.size, offset)
@@ -55,6 +62,7 @@ class _Spool:
             self.write_at(self.size, memoryview(chunk))
 
     def copy_to(self, destination: io.BufferedIOBase) -> None:
+        self.sync()
         with open(self._get_descriptor(), "rb", closefd=False) as source:
             shutil.copyfileobj(source, destination, WRITE_CHUNK_SIZE)
 
@@ -68,7 +76,8 @@ class SpooledWriter(AtomicWriter[_Spool]):
     _is_after_seek = False
 
     def __init__(self, client: "Client", path: str, mode: str, *, autocommit: bool) -> None:
-        self.mode, self._client, spool = mode, client, _Spool()
+        with report_local_failure(path):
+            self.mode, self._client, spool = mode, client, _Spool()
         try:
             self._base = self._download_object(spool, path) if is_update(mode) else None
         except BaseException:
@@ -111,6 +120,7 @@ class SpooledWriter(AtomicWriter[_Spool]):
         if not self.readable():
             raise io.UnsupportedOperation(f"file {self.path!r} is not readable in mode {self.mode!r}")
         spool = self._get_spool()
+        self._run_call(_Spool.sync)  # The kernel reports an error only once, so it must end the write.
         return spool.read_at(self._offset, spool.size if size is None or size < 0 else size)
 
     def read(self, size: int | None = -1) -> bytes:

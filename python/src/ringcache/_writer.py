@@ -1,6 +1,5 @@
 """File objects for writing one object. They store it only in a call that returns the result, never in cleanup."""
 
-import codecs
 import contextlib
 import io
 import itertools
@@ -64,6 +63,17 @@ def get_atomic_writer(file: Any) -> "AtomicWriter[Any]":
     return writer
 
 
+def _is_creating_text_wrapper(frame: types.FrameType | None) -> bool:
+    """io.TextIOWrapper starts UTF-16 and UTF-32 with a byte order mark only if its file is seekable and at offset 0.
+
+    So a streamed file claims to be seekable to that constructor alone. Other callers would go on to seek.
+    """
+    return frame is not None and (
+        "TextIOWrapper" in frame.f_code.co_names
+        or (frame.f_code.co_name == "__init__" and isinstance(frame.f_locals.get("self"), io.TextIOWrapper))
+    )
+
+
 class AtomicWriter(io.BufferedIOBase, Generic[_U]):
     """Decides which call stores a file. A subclass has its bytes."""
 
@@ -73,6 +83,7 @@ class AtomicWriter(io.BufferedIOBase, Generic[_U]):
     # A bare `close` can be cleanup that nothing here recognizes, so the replaced version goes to the trash.
     _retains_replaced = False
     _check_first_write: Callable[[str, memoryview], None] | None = None
+    _on_stored: Callable[[str], None] | None = None
 
     def __init__(self, session: _U, path: str, *, autocommit: bool) -> None:
         self.path = path
@@ -96,6 +107,9 @@ class AtomicWriter(io.BufferedIOBase, Generic[_U]):
 
     def writable(self) -> bool:
         return True
+
+    def seekable(self) -> bool:
+        return _is_creating_text_wrapper(sys._getframe().f_back)
 
     def tell(self) -> int:
         return self._offset
@@ -271,6 +285,8 @@ class AtomicWriter(io.BufferedIOBase, Generic[_U]):
     def _store_and_finish(self, session: _U) -> None:
         self._store_object(session)
         self._session, self._is_stored = None, True
+        if self._on_stored is not None:
+            self._on_stored(self.path)
 
     def discard(self) -> None:
         """Close the file and leave the object unchanged."""
@@ -379,8 +395,8 @@ class CompressedWriter(_WriterLayer, io.BufferedIOBase):
 
     mode = "wb"
 
-    def __init__(self, writer: AtomicWriter[Any], compressor: Any) -> None:
-        self._writer, self._compressor = writer, compressor
+    def __init__(self, writer: AtomicWriter[Any], compressor: Any, *, is_new: bool) -> None:
+        self._writer, self._compressor, self._is_new, self._offset = writer, compressor, is_new, 0
         compressor.write(b"")  # Otherwise zstd writes no frame for an empty file, and cannot read the result.
 
     @property
@@ -390,8 +406,11 @@ class CompressedWriter(_WriterLayer, io.BufferedIOBase):
     def writable(self) -> bool:
         return True
 
+    def seekable(self) -> bool:
+        return self._is_new and _is_creating_text_wrapper(sys._getframe().f_back)
+
     def tell(self) -> int:
-        return int(self._compressor.tell())
+        return self._offset
 
     def write(self, data: "ReadableBuffer") -> int:
         size = memoryview(data).nbytes
@@ -401,6 +420,7 @@ class CompressedWriter(_WriterLayer, io.BufferedIOBase):
         except BaseException as error:
             self._writer._abort(error)
             raise
+        self._offset += size
         return size
 
     def _drain_buffers(self) -> None:
@@ -413,9 +433,6 @@ class TextWriter(_WriterLayer, io.TextIOWrapper):
     def __init__(self, buffer: AtomicWriter[Any] | CompressedWriter, **options: Any) -> None:
         self._writer = get_atomic_writer(buffer)
         super().__init__(buffer, **options)  # type: ignore[arg-type]
-        # The base class omits the byte order mark of these encodings from a file that cannot seek.
-        if codecs.lookup(self.encoding).name in ("utf-16", "utf-32") and self._writer.mode == "wb":
-            buffer.write("".encode(self.encoding))
 
     def _drain_buffers(self) -> None:
         if not self.closed:

@@ -24,8 +24,10 @@ from ._batches import call_in_batches
 from ._client import Client
 from ._compression import adapt_codecs
 from ._duckdb import check_duckdb_output, is_called_by_duckdb
+from ._empty_directories import EmptyDirectories
 from ._errors import VersionChangedError, unwrap_result
 from ._local_cache import adapt_local_caches
+from ._mapper import adapt_mapper
 from ._modes import get_binary_mode, get_transfer_mode
 from ._open_files import adapt_open_files
 from ._partial_outcome import report_partial_outcome
@@ -48,8 +50,9 @@ from ._writer import AtomicWriter, TextWriter
 
 __all__ = ["RingcacheFileSystem"]
 
-# fsspec has one instance per thread, so the instances share this.
+# fsspec has one instance per thread, so the instances share these.
 _range_history = RangeHistory()
+_empty_directories: dict[object, EmptyDirectories] = {}  # by sidecar
 
 _MAX_LISTING_COUNT = 4
 # For this many seconds after a stat, a rewrite of a commit marker can get the same Last-Modified.
@@ -99,6 +102,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         for name in ("asynchronous", "auto_mkdir", "use_listings_cache"):  # Libraries pass these to any file system.
             options.pop(name, None)
         self.client = Client(endpoints, **options)
+        self._empty_directories = _empty_directories.setdefault(self.client._sidecar, EmptyDirectories())
         self._open_transactions: list[MarkerLastTransaction] = []  # Each later one is a signal handler's.
 
     @property
@@ -118,9 +122,20 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if "/" in path:
             with contextlib.suppress(FileNotFoundError):
                 return _describe_entry(path, self.client.stat(path))
-        if path and not list(self.client.list_entries(path + "/", delimiter="/", limit=1)) and "/" in path:
+        is_empty = path and not list(self.client.list_entries(path + "/", delimiter="/", limit=1))
+        if is_empty and "/" in path and path not in self._empty_directories:
             raise _new_error(errno.ENOENT, path)
         return _describe_entry(path, None)
+
+    def makedirs(self, path: str, exist_ok: bool = False) -> None:
+        """Until it has a file, the directory exists only in this process."""
+        self._empty_directories.add(self._strip_protocol(path))
+
+    def mkdir(self, path: str, create_parents: bool = True, **_: Any) -> None:
+        self.makedirs(path)
+
+    def rmdir(self, path: str) -> None:
+        self._empty_directories.remove_trees([self._strip_protocol(path)])
 
     def _find_info(self, path: str) -> _Info:
         try:
@@ -162,7 +177,9 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         elif entries := list(self._list_children(path + "/")):
             infos = [_describe_entry(*entry) for entry in entries if entry.path.rstrip("/") != path]
         else:
-            infos = [_describe_entry(path, self.client.stat(path))] if "/" in path else []
+            infos = [info for info in [self.info(path)] if info["type"] == "file"] if "/" in path else []
+        unstored = self._empty_directories.list_children(path).difference(info["name"] for info in infos)
+        infos += [_describe_entry(name, None) for name in sorted(unstored)]
         return infos if detail else [info["name"] for info in infos]
 
     def walk(self, path: str, *arguments: Any, **options: Any) -> Iterator[tuple[str, Any, Any]]:
@@ -232,9 +249,13 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if "x" in mode and self.isfile(path):
             raise _new_error(errno.EEXIST, path)
         _range_history.record_write(self._get_history_key(path))
-        if mode not in ("wb", "xb"):
-            return SpooledWriter(self.client, path, mode, autocommit=autocommit)
-        return self.client._start_write(path, {}, exclusive=mode == "xb", autocommit=autocommit)
+        writer: AtomicWriter[Any]
+        if mode in ("wb", "xb"):
+            writer = self.client._start_write(path, {}, exclusive=mode == "xb", autocommit=autocommit)
+        else:
+            writer = SpooledWriter(self.client, path, mode, autocommit=autocommit)
+        writer._on_stored = self._empty_directories.record_file
+        return writer
 
     def _get_history_key(self, path: str) -> tuple[object, str]:
         return self.client._sidecar, path
@@ -366,7 +387,8 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 raise_unless_absent(version)
                 absent.append(path)
         buckets = {path for path in paths if "/" not in path and self.isdir(path)}
-        return buckets.union(self.client._find_nonempty_directories(absent))
+        unstored = (path for path in absent if path in self._empty_directories)
+        return buckets.union(self.client._find_nonempty_directories(absent), unstored)
 
     def _get_listed_prefixes(self, sources: Any, destinations: Any, recursive: bool) -> tuple[str, ...]:
         """Return the directories under which a transfer finds its sources by a listing."""
@@ -460,6 +482,8 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         skip_absent = recursive if on_error is None else on_error != "raise"
         pairs, _directories, markers = self._plan_copy(path1, path2, recursive, maxdepth, can_omit_markers=True)
         self.client._copy_pairs(pairs, markers, skip_absent=skip_absent)
+        for _source, destination in pairs:
+            self._empty_directories.record_file(destination)
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         """Copy as `copy` does, and then delete exactly the versions that were copied."""
@@ -475,6 +499,9 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if directories and (not recursive or isinstance(destination, list)):  # Their files are not among the pairs.
             raise _new_error(errno.EISDIR, min(directories))
         self.client._move_pairs(omit_unmoved_pairs(pairs), markers)
+        self._empty_directories.remove_trees(directories)
+        for _source, destination in pairs:
+            self._empty_directories.record_file(destination)
 
     def _order_transfer(
         self, pairs: _Pairs, names: _Pairs, directories: set[str], *, is_listed: bool
@@ -543,7 +570,9 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             raise _new_error(errno.EISDIR, names[0])
         paths = (name + "/" if name in directories else name for name in names if "/" in name)
         self.client._delete_paths(paths, permanent=permanent)
+        self._empty_directories.remove_trees(directories if recursive else ())
 
 
 adapt_local_caches(RingcacheFileSystem)
+adapt_mapper(RingcacheFileSystem)
 adapt_open_files(RingcacheFileSystem)
