@@ -18,6 +18,7 @@ A log that its program opens with `O_TRUNC` and never syncs is now only in the t
 
 **Mistake.** My first version searched all of `/proc` at the close of every new, empty file. With 450 processes, 20 such files took 4.0 s instead of 1.3 s. That close now searches only the opener and the closer.
 So a descriptor that only a third process holds still gets an empty version.
+One of 160 further differential runs then found that the search took a reader's descriptor for a duplicate of a creation with `O_RDONLY`, whose last close stored nothing. Such a search is now undetermined.
 
 **Tests.** `TestKilledWriters`: `new-file`, `after-subprocess`, `redirection`, `killed-child` and `orphan` fail without the fix, and `log-and-journal` guards the exception. The differential test
 now requires the new rule. The tester's script holds.

@@ -137,6 +137,13 @@ func testRedirectionToNewFile(f fixture) {
 	f.closeInAgent(job, descriptor, 0)
 	f.checkStored("superseded", "later")
 
+	// The descriptor of a reader is no duplicate of that of a read-only creation.
+	creator := f.openInAgent(job, "read-only", unix.O_RDONLY|unix.O_CREAT)
+	f.openInAgent(job, "read-only", unix.O_RDONLY)
+	f.openInAgent(f.newAgent(), "read-only", createFlags)
+	f.closeInAgent(job, creator, 0)
+	f.checkStored("read-only", "")
+
 	// A shell with noclobber takes a lock in this way.
 	redirect("lock", createFlags|unix.O_EXCL)
 	f.checkStored("lock", "")

@@ -110,6 +110,9 @@ func runScan(timeout time.Duration, scan func() presence) presence {
 }
 
 func (t procTable) findOpeningProcesses(closer process, open openDescription, otherOpens []openDescription, isFull bool) openingProcesses {
+	if open.accessMode == syscall.O_RDONLY { // A creation in this mode looks like every reader, and otherOpens has none of those.
+		return openingProcesses{undetermined, undetermined, undetermined}
+	}
 	result := openingProcesses{opener: undetermined}
 	findIn := func(openingProcess process, timeout time.Duration) presence {
 		if openingProcess.id == closer.id && closer.state != processRunning {
