@@ -53,6 +53,14 @@ func (b memoryBudget) getMaxWaitingRequests() int {
 	return int(min(max(b.total/4/waitingRequestSize, minWaitingRequests), rpc.DefaultMaxInFlight))
 }
 
+// bytesPerConnection is the memory limit for each connection of a native client. One with TLS takes about 50 KiB.
+const bytesPerConnection = 64 << 10
+
+// getMaxConnections returns the number of native clients' connections.
+func (b memoryBudget) getMaxConnections() int {
+	return int(max(b.total/bytesPerConnection, rpc.DefaultMaxConnections))
+}
+
 // getMaxQueueLength leaves half of those requests to clients that are not part of a backlog at the store.
 func (b memoryBudget) getMaxQueueLength() int { return b.getMaxWaitingRequests() / 2 }
 

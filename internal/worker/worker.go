@@ -273,7 +273,9 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 		PeerSecret: dial.Secret, Cluster: identity, DirectoryID: w.self.DirectoryID, TLS: config.ServerTLS,
 		RefuseMiss: w.runtime.RefuseMiss, OnPeerMessage: w.runtime.HandleMessage, TryPeerMessage: w.runtime.TryHandleMessage,
 		Overload: overloadController, Usage: w.usage, Logger: config.Logger,
-		Limits: rpc.Limits{MaxInFlight: w.budget.getMaxWaitingRequests(), MaxBufferedBytes: w.budget.total / 8},
+		Limits: rpc.Limits{
+			MaxConnections: w.budget.getMaxConnections(), MaxInFlight: w.budget.getMaxWaitingRequests(), MaxBufferedBytes: w.budget.total / 8,
+		},
 	})
 	w.reads.Register(w.nativeServer)
 	writer.Register(w.nativeServer)

@@ -3,7 +3,6 @@ package router
 import (
 	"cmp"
 	"context"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,6 +46,8 @@ type hedgedCall struct {
 	// lateAt is the time of the first attempt at a hedge. hasBorrowed means that hedgeDebt has its cost, which covers all attempts.
 	lateAt      clock.Time
 	hasBorrowed bool
+	// hasDetourTimedOut is true after an attempt whose detour has timed out.
+	hasDetourTimedOut bool
 
 	mutex sync.Mutex
 	// query can alias the caller's buffer until startHedge has cloned it.
@@ -121,18 +122,19 @@ func (c *hedgedCall) startHedge() {
 	})
 	c.query, c.lateAt = c.query.clone(), clock.Now()
 	c.mutex.Unlock()
-	c.runHedge(hedgeDelay)
+	c.runHedge()
 }
 
-// runHedge calls tryHedge until that is done, with pauses that start at about retryDelay.
-func (c *hedgedCall) runHedge(retryDelay time.Duration) {
+// runHedge calls tryHedge until that is done.
+func (c *hedgedCall) runHedge() {
 	if !c.tryHedge() {
-		time.AfterFunc(retryDelay/2+rand.N(retryDelay), func() { c.runHedge(min(2*retryDelay, maxBackoff)) })
+		time.AfterFunc(getRepeatDelay(2*hedgeDelay, clock.Now().Sub(c.lateAt)), c.runHedge)
 	}
 }
 
 // tryHedge is not done if the router has too many hedges, since those of a burst are soon repaid. Nor is it if the owner is
-// still silent after a detour that was too slow, since one stall of this process would otherwise end all hedging.
+// still silent after a detour that was too slow, since one stall of this process would otherwise end all hedging. A second
+// timeout ends the hedge: the other workers are overloaded too.
 func (c *hedgedCall) tryHedge() (isDone bool) {
 	r := c.router
 	c.mutex.Lock()
@@ -151,7 +153,8 @@ func (c *hedgedCall) tryHedge() (isDone bool) {
 	defer c.mutex.Unlock()
 	isPrompt, isSilent := latency < hedgeDelay, c.called.answerCount.Load() == c.answerCount
 	if !ok || c.isFinished {
-		return !isSilent || latency < detourCallTimeout
+		isDone, c.hasDetourTimedOut = !isSilent || latency < detourCallTimeout || c.hasDetourTimedOut, true
+		return isDone
 	}
 	if isPrompt && isSilent {
 		c.slowSince = startedAt.Add(-hedgeDelay)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,14 +23,17 @@ const (
 	// a time, and a client that had missed all those changes would take the next restart of the ring for another cluster.
 	defaultRingPollInterval = time.Minute
 
-	refreshInterval = 100 * time.Millisecond
-	refreshTimeout  = 2 * time.Second
+	// refreshInterval and seedInterval are the initial pauses between two questions to members, and to seeds.
+	refreshInterval, seedInterval = 100 * time.Millisecond, time.Second
+	// faultEndPeriod exceeds the watch of a member without leases, and is shorter than that of a member with them.
+	faultEndPeriod = native.RingWatchTimeout / 2
+	refreshTimeout = 2 * time.Second
 	// Each request asks refreshSourceCount random members in turn, since a third of them can be silent or have an old ring.
 	refreshSourceCount = 2
 	watcherCount       = 2
 	// refusedWatchDelay is how long a worker that has too many watches counts as holding this one.
 	refusedWatchDelay = time.Second
-	// suspicionPeriod is how long a worker is not asked for the ring after a disconnect or a stalled call.
+	// suspicionPeriod is how long a worker is not asked for the ring after a disconnect, a stalled call or a failed question.
 	suspicionPeriod = time.Second
 )
 
@@ -52,6 +56,9 @@ func (r *Router) RequestRefresh() {
 
 // refreshOnRequest does not wait for an answer before it asks the next worker, so a silent one delays nothing.
 func (r *Router) refreshOnRequest() {
+	// A fault lasts from its first question until a member holds a full watch, or no question has been needed for faultEndPeriod.
+	// A new ring does not end it: an overloaded ring changes every few seconds.
+	var faultStart, lastDelayEnd time.Time
 	for {
 		sourceCount := refreshSourceCount
 		select {
@@ -62,42 +69,52 @@ func (r *Router) refreshOnRequest() {
 			return
 		}
 		for range sourceCount {
-			if !r.isMember() && !r.table.Load().isWatched() {
-				r.tasks.Go(func() { r.refreshRing(sourceCount > 1) })
+			known := r.table.Load()
+			if r.isMember() || known.isWatched() {
+				_ = clock.Sleep(r.ctx, refreshInterval)
+				continue
 			}
-			_ = clock.Sleep(r.ctx, refreshInterval)
+			if r.hasFullWatchEnded.Swap(false) || time.Since(lastDelayEnd) >= faultEndPeriod {
+				faultStart = time.Now()
+			}
+			faultDuration := time.Since(faultStart)
+			r.tasks.Go(func() { r.refreshRing(sourceCount > 1, faultDuration) })
+			select {
+			case <-time.After(getRepeatDelay(refreshInterval, faultDuration)):
+			case <-known.replaced:
+			case <-r.ctx.Done():
+			}
+			lastDelayEnd = time.Now()
 		}
 	}
 }
 
-// refreshRing asks a member, and a seed if that member is suspected or gives no ring. Seeds find a cluster whose addresses
-// have all changed.
-func (r *Router) refreshRing(shouldWatch bool) {
+// refreshRing asks a member, and a seed if members keep giving no ring. Seeds find a cluster whose addresses have all changed.
+func (r *Router) refreshRing(shouldWatch bool, faultDuration time.Duration) {
 	known, source := r.table.Load(), r.selectRingSource()
-	if source == nil {
+	if source == nil || !source.isAskedForRing.CompareAndSwap(false, true) {
 		return
 	}
-	isSuspected := source.isSuspected()
-	if isSuspected {
-		r.tasks.Go(func() { r.refreshFromSeed(known) })
-	}
 	update, err := queryMember(r.ctx, source, known)
-	if errors.Is(err, rpc.ErrDisconnected) {
+	if err != nil && !errors.Is(err, rpc.ErrOverloaded) {
 		source.suspectedAt.Store(time.Now().UnixNano())
 	}
+	if errors.Is(err, rpc.ErrOtherCluster) { // After a restart of all workers, the address has a ring of another branch.
+		r.refreshFromAddress(known, source.address)
+	}
+	source.isAskedForRing.Store(false)
 	switch {
 	case err == nil:
+		r.failedQueryCount.Store(0)
 		r.isStrictKey.Store(update.IsStrictKey)
 		r.expireDepartures()
 		r.applyUpdate(known, &update, true)
 		if shouldWatch && len(update.Members) == 0 && update.Epoch == known.Epoch {
 			r.watchRing(known, source)
 		}
-	case errors.Is(err, rpc.ErrOtherCluster): // After a restart of all workers, the address has a ring of another branch.
-		r.refreshFromAddress(known, source.address)
-	}
-	if err != nil && !isSuspected && !errors.Is(err, rpc.ErrOverloaded) {
-		r.refreshFromSeed(known)
+	case errors.Is(err, rpc.ErrOverloaded):
+	case int(r.failedQueryCount.Add(1)) >= min(refreshSourceCount, len(known.targets)) && r.table.Load() == known:
+		r.refreshFromSeed(known, faultDuration)
 	}
 }
 
@@ -130,8 +147,11 @@ func (r *Router) watchRing(known *table, source *target) {
 	defer slot.Store(nil)
 	ctx, cancel := context.WithTimeout(r.ctx, native.RingWatchTimeout+refreshTimeout)
 	defer cancel()
+	startedAt := time.Now()
 	hasChanged, err := source.remote.WatchRing(ctx, &known.Document)
 	switch {
+	case err == nil && !hasChanged && time.Since(startedAt) >= native.RingWatchTimeout:
+		r.hasFullWatchEnded.Store(true)
 	case errors.Is(err, rpc.ErrOverloaded):
 		_ = clock.Sleep(ctx, refusedWatchDelay)
 	case hasChanged && r.table.Load() == known:
@@ -165,10 +185,16 @@ func (r *Router) FetchRing(ctx context.Context) (ring.Document, error) {
 	return source.remote.GetRing(ctx)
 }
 
-func (r *Router) refreshFromSeed(known *table) {
-	if len(r.seeds) > 0 {
-		r.refreshFromAddress(known, r.seeds[rand.N(len(r.seeds))])
+// refreshFromSeed asks one seed at a time, since each question takes a handshake, and all clients have the same few seeds.
+// It skips the addresses of members, which refreshRing asks.
+func (r *Router) refreshFromSeed(known *table, faultDuration time.Duration) {
+	seeds := slices.DeleteFunc(slices.Clone(r.seeds), func(seed string) bool { return hasAddress(&known.Document, seed) })
+	if len(seeds) == 0 || !r.isAskingSeed.CompareAndSwap(false, true) {
+		return
 	}
+	defer r.isAskingSeed.Store(false)
+	r.refreshFromAddress(known, seeds[rand.N(len(seeds))])
+	_ = clock.Sleep(r.ctx, getRepeatDelay(seedInterval, faultDuration))
 }
 
 func (r *Router) refreshFromAddress(known *table, address string) {
@@ -212,12 +238,12 @@ func (r *Router) adoptSuccessor(update *native.RingUpdate, isFromMember bool) bo
 	return isSuccessor
 }
 
-// selectRingSource returns a random member that is not suspected, or else any member, or nil.
+// selectRingSource returns a random member that is neither suspected nor being asked, or else any member, or nil.
 func (r *Router) selectRingSource() (source *target) {
 	members := r.table.Load().targets
 	for _, index := range rand.Perm(len(members)) {
 		if members[index].remote != nil {
-			if source = members[index]; !source.isSuspected() {
+			if source = members[index]; !source.isSuspected() && !source.isAskedForRing.Load() {
 				break
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 )
@@ -12,6 +13,7 @@ import (
 // through, its reads go through another member, and its mutations to another member.
 
 const (
+	// probeInterval is the initial pause between two probes.
 	probeInterval = 200 * time.Millisecond
 	// maxRelayedWait is how long a relayed call waits for a probe before it tries the unreachable owner itself.
 	maxRelayedWait = 3 * probeInterval
@@ -32,10 +34,14 @@ func (r *Router) isReachable(worker *target) bool {
 			ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
 			defer cancel()
 			if _, err := worker.remote.GetRingUpdate(ctx, &r.Ring().Document); err == nil {
+				worker.firstFailedProbe = time.Time{}
 				worker.isUnreachable.Store(false)
 				close(*worker.probeSucceeded.Swap(new(make(chan struct{}))))
 			} else {
-				time.Sleep(probeInterval)
+				if worker.firstFailedProbe.IsZero() {
+					worker.firstFailedProbe = time.Now()
+				}
+				_ = clock.Sleep(r.ctx, getRepeatDelay(probeInterval, time.Since(worker.firstFailedProbe)))
 			}
 		}()
 	}

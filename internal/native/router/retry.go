@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/native"
@@ -15,7 +14,7 @@ import (
 
 const (
 	minBackoff = 2 * time.Millisecond
-	// maxBackoff can be long, because a ring change ends the wait.
+	// The backoff doubles up to maxBackoff, and then grows by getRepeatDelay. A ring change ends the wait.
 	maxBackoff = 200 * time.Millisecond
 	// A refusal costs an overloaded worker CPU time, so its backoff starts at maxBackoff, and doubles this often.
 	maxRefusalDoublings = 2
@@ -33,6 +32,9 @@ var (
 type retrier struct {
 	failureCount, refusalCount, failedRelayCount int
 	firstFailure                                 time.Time
+	// routes is the ring of the last attempt, and faultStart the first failure under it.
+	routes     *table
+	faultStart time.Time
 }
 
 func isRoutingError(err error) bool {
@@ -74,8 +76,14 @@ func (r *Router) waitToRetry(ctx context.Context, state *retrier, routes *table,
 		}
 		return hideRoutingError(err)
 	}
+	// A congested connection carries the caller's other responses meanwhile, which is no fault.
+	if state.routes != routes || errors.Is(err, rpc.ErrCongested) {
+		state.routes, state.faultStart = routes, time.Now()
+	}
+	// The last attempt is made at the timeout.
+	delay := min(getRepeatDelay(backoff, time.Since(state.faultStart)), timeout-time.Since(state.firstFailure))
 	select {
-	case <-time.After(backoff/2 + rand.N(backoff/2)):
+	case <-time.After(delay):
 	case <-routes.replaced:
 	case <-ctx.Done():
 		if refusal := routes.refusal.Load(); refusal != nil && isRoutingError(err) {

@@ -80,6 +80,12 @@ type routing struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
+	// failedQueryCount counts the consecutive questions for the ring that members have failed.
+	failedQueryCount atomic.Int32
+	isAskingSeed     atomic.Bool
+	// hasFullWatchEnded means that a member has held a watch until its timeout, which only one with leases does.
+	hasFullWatchEnded atomic.Bool
+
 	refreshRequests   chan struct{}
 	hotPaths          hotSet
 	hotListings       hotSet
@@ -134,6 +140,10 @@ type target struct {
 	partFailedAt atomic.Int64
 	// isUnreachable is true from a disconnect until a probe succeeds.
 	isUnreachable, isProbing atomic.Bool
+	// firstFailedProbe is zero unless the last probe has failed. isProbing guards it.
+	firstFailedProbe time.Time
+	// isAskedForRing is true while a question for the ring is in progress.
+	isAskedForRing atomic.Bool
 	// *probeSucceeded is closed and replaced when isUnreachable becomes false.
 	probeSucceeded atomic.Pointer[chan struct{}]
 	// relay is the same worker as a relay, for calls that other workers own. It is nil for the local worker.

@@ -3,11 +3,8 @@ package rpc
 import (
 	"context"
 	"errors"
-	"io"
 	"sync"
 	"sync/atomic"
-
-	"github.com/loxbridge/ringcache/internal/object"
 )
 
 // ConnectionClass selects the connections of a call, so that no small response waits behind bulk data.
@@ -24,7 +21,6 @@ const (
 	connectionsPerClass = 4
 	// maxCallsPerClass stays under the server's limit, which also counts calls that the client has abandoned.
 	maxCallsPerClass = connectionsPerClass * maxCallsPerConnection * 7 / 8
-	maxIdleStreams   = 64
 )
 
 // A call of the small class takes the next connection once spillCallCount calls are in flight, or responses of about spillSize
@@ -44,10 +40,9 @@ type Client struct {
 	// averageDataSize is a moving average over the responses of the small class. Concurrent updates can be lost.
 	averageDataSize atomic.Int32
 
-	mutex         sync.Mutex
-	isClosed      bool
-	idleStreams   []*connection
-	activeStreams map[*connection]struct{}
+	mutex    sync.Mutex
+	isClosed bool
+	streamPool
 }
 
 // NewClient returns a client of address. onStall, if it is not nil, is called every 200 ms while a call has been in
@@ -139,14 +134,14 @@ func (c *Client) replaceConnection(class ConnectionClass, slot *atomic.Pointer[c
 	return slot.Load()
 }
 
-// handleStall ends the handshakes of both connection classes once an open connection has timed out. Their longer timeout is for a server
+// handleStall fails the calls that wait for a handshake once an open connection has timed out. Their longer timeout is for a server
 // that is busy with other handshakes, which still sends heartbeats.
 func (c *Client) handleStall(isSilent bool) {
 	if c.onStall != nil {
 		c.onStall()
 	}
 	if isSilent {
-		c.visitClassConnections(func(open *connection) { open.failIfConnecting(errSilent) })
+		c.visitClassConnections(func(open *connection) { open.timeOutCallsIfConnecting() })
 	}
 }
 
@@ -160,60 +155,13 @@ func (c *Client) visitClassConnections(visit func(*connection)) {
 	}
 }
 
-// Stream sends call with body, which may be nil. It reads body only after the server has accepted the call, and
-// returns an error of body unchanged. object.ErrInternal means that the outcome is unknown. ErrDisconnected,
-// ErrOverloaded and ctx.Err() mean that the server did not get the end of the body. confirmer answers the server's
-// requests for confirmation; nil refuses them.
-func (c *Client) Stream(ctx context.Context, call *Call, body io.Reader, confirmer object.Confirmer) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	stream := c.acquireStream()
-	if stream == nil {
-		return &disconnectError{c.address, errClientClosed}
-	}
-	defer c.releaseStream(stream)
-	return stream.runStream(ctx, call, body, confirmer)
-}
-
-func (c *Client) acquireStream() (stream *connection) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.isClosed {
-		return nil
-	}
-	for stream == nil || !stream.acceptsCalls() {
-		last := len(c.idleStreams) - 1
-		if last < 0 {
-			stream = newConnection(c.address, c.config, false, c.handleStall, nil)
-			break
-		}
-		stream, c.idleStreams = c.idleStreams[last], c.idleStreams[:last]
-	}
-	if c.activeStreams == nil {
-		c.activeStreams = map[*connection]struct{}{}
-	}
-	c.activeStreams[stream] = struct{}{}
-	return stream
-}
-
-func (c *Client) releaseStream(stream *connection) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	delete(c.activeStreams, stream)
-	if c.isClosed || len(c.idleStreams) >= maxIdleStreams {
-		stream.fail(errIdle)
-	} else if !stream.hasFailed() {
-		c.idleStreams = append(c.idleStreams, stream)
-	}
-}
-
 // Close fails the calls in flight with ErrDisconnected. Streams that the server has accepted run to their end, because
 // a draining worker leaves the ring before it has finished them.
 func (c *Client) Close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isClosed = true
+	c.grantStreamsLocked()
 	c.visitClassConnections(func(open *connection) { open.fail(errClientClosed) })
 	for _, stream := range c.idleStreams {
 		stream.fail(errClientClosed)

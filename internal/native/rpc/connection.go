@@ -16,17 +16,6 @@ const (
 	clientReadBufferSize = 256 << 10
 	// maxQueuedBytes limits the frames that wait for a connection's writer.
 	maxQueuedBytes = 2 * MaxMessageSize
-	// The watchdog counts ticks instead of reading a clock, so a pause of this process is not taken for a silent server.
-	tickInterval = 200 * time.Millisecond
-	// A call has stalled once stallTicks have passed since it started.
-	stallTicks = 3
-	// A server with calls in flight sends a byte at least every 500 ms. After silenceTicks without one, the connection
-	// is closed, so that the calls can take another route. A new connection may wait behind many handshakes, and an
-	// accepted stream cannot be sent again, so those get longer.
-	silenceTicks           = 7
-	connectingSilenceTicks = 12
-	continuedSilenceTicks  = 50
-	idleTimeout            = 2 * time.Minute
 	// cancelTimeout is how long a cancelled call waits for the rest of its response before it closes the connection.
 	cancelTimeout = time.Second
 )
@@ -67,9 +56,12 @@ type connection struct {
 	isTicking, wasUsed bool
 	tick, lastReadTick uint32
 	readCountAtTick    uint32
+	// hasTimedOut is true from a timeout of the calls until the next read, or the end of the handshake. timedOutTick is its start.
+	hasTimedOut  bool
+	timedOutTick uint32
 }
 
-// newConnection connects in the background. onConnect, if it is not nil, gets the result of the attempt.
+// newConnection connects in the background. onConnect, if it is not nil, gets the stream, or the error of the calls.
 func newConnection(
 	address string, config DialConfig, canPace bool, onStall func(isSilent bool), onConnect func(net.Conn, error),
 ) *connection {
@@ -83,14 +75,16 @@ func newConnection(
 	c.watchdog = time.AfterFunc(idleTimeout, c.checkProgress)
 	go func() {
 		stream, err := c.connect(config)
+		if err != nil {
+			c.fail(err)
+			err = c.err // It is constant from here on.
+		}
 		if onConnect != nil {
 			onConnect(stream, err)
 		}
-		if err != nil {
-			c.fail(err)
-			return
+		if err == nil {
+			c.run(stream)
 		}
-		c.run(stream)
 	}()
 	return c
 }
@@ -98,7 +92,7 @@ func newConnection(
 func (c *connection) run(stream net.Conn) {
 	defer getSocket(stream).Close()
 	c.mutex.Lock()
-	c.stream, c.lastReadTick = stream, c.tick
+	c.stream, c.lastReadTick, c.hasTimedOut = stream, c.tick, false
 	c.mutex.Unlock()
 	go func() { c.fail(c.readResponses()) }()
 	for c.ctx.Err() == nil {
@@ -119,15 +113,6 @@ func (c *connection) fail(cause error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.failLocked(cause)
-}
-
-// failIfConnecting is fail for a connection that has not finished its handshake.
-func (c *connection) failIfConnecting(cause error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.stream == nil {
-		c.failLocked(cause)
-	}
 }
 
 func (c *connection) failLocked(cause error) {
@@ -212,54 +197,4 @@ func (c *connection) abandonCall(call *Call) {
 	}
 	defer time.AfterFunc(cancelTimeout, func() { c.fail(errCancelled) }).Stop()
 	<-call.done
-}
-
-func (c *connection) getSilenceLimit() uint32 {
-	switch {
-	case c.stream == nil:
-		return connectingSilenceTicks
-	case c.isContinued:
-		return continuedSilenceTicks
-	}
-	return silenceTicks
-}
-
-// checkProgress is the watchdog. It ticks while the connection is in use, and otherwise waits for idleTimeout.
-func (c *connection) checkProgress() {
-	c.mutex.Lock()
-	c.tick++
-	isWaiting := len(c.calls) > 0 || c.isReceiving.Load()
-	if readCount := c.readCount.Load(); readCount != c.readCountAtTick || !isWaiting {
-		c.readCountAtTick, c.lastReadTick = readCount, c.tick
-	}
-	hasStalled := c.isReceiving.Load() && c.tick-c.lastReadTick >= stallTicks
-	for _, call := range c.calls {
-		hasStalled = hasStalled || (c.tick-call.startTick >= stallTicks && !c.isContinued && !call.IsLongPoll)
-	}
-	var cause error
-	switch {
-	case c.err != nil:
-	case c.tick-c.lastReadTick >= c.getSilenceLimit():
-		cause = errSilent
-		if c.stream == nil {
-			cause = errHandshakeTimeout
-		}
-	case isWaiting || (c.isTicking && c.wasUsed):
-		c.watchdog.Reset(tickInterval)
-	case c.isRetired.Load():
-		cause = errIdle
-	case c.isTicking || c.wasUsed:
-		c.isTicking = false
-		c.watchdog.Reset(idleTimeout)
-	case !c.staysOpen:
-		cause = errIdle
-	}
-	c.wasUsed = false
-	c.mutex.Unlock()
-	if isSilent := errors.Is(cause, errSilent); (hasStalled || isSilent) && c.onStall != nil {
-		c.onStall(isSilent)
-	}
-	if cause != nil {
-		c.fail(cause)
-	}
 }

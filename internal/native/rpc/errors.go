@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -33,6 +34,19 @@ var ErrDisconnected = errors.New("rpc: disconnected")
 // paused or cut off, or speaks another protocol.
 var ErrTimeout = errors.New("rpc: timeout")
 
+// ErrMismatch is the ErrDisconnected of a server with another protocol, protocol version or TLS setting, or with a
+// certificate that is not trusted. Another attempt fails too, until one side is reconfigured.
+var ErrMismatch = errors.New("rpc: mismatch")
+
+var errOtherProtocol = errors.New(handshakeHint)
+
+func isMismatch(cause error) bool {
+	_, hasOtherVersion := errors.AsType[*VersionError](cause)
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](cause)
+	_, lacksTLS := errors.AsType[tls.RecordHeaderError](cause)
+	return hasOtherVersion || isUntrusted || lacksTLS || errors.Is(cause, errOtherProtocol)
+}
+
 var errHandshakeTimeout = errors.New("no handshake in time (" + handshakeHint + ")")
 
 const handshakeHint = "is this the native port, with equal TLS settings on both sides?"
@@ -47,6 +61,9 @@ func (e *disconnectError) Is(target error) bool {
 	if target == ErrTimeout {
 		failure, isNetworkError := errors.AsType[net.Error](e.cause)
 		return (isNetworkError && failure.Timeout()) || errors.Is(e.cause, errHandshakeTimeout) || errors.Is(e.cause, errSilent)
+	}
+	if target == ErrMismatch {
+		return isMismatch(e.cause)
 	}
 	return target == ErrDisconnected || (target == ErrOtherCluster && errors.Is(e.cause, ErrOtherCluster))
 }

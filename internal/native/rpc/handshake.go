@@ -41,6 +41,10 @@ const (
 	versionMask = 0x7f
 	// proofSize is the size of an identity and the HMAC that follows it.
 	proofSize = identitySize + sha256.Size
+	// peerProtocol is the ALPN name with which a peer asks for a TLS handshake ahead of the clients. It grants nothing else.
+	peerProtocol = "ringcache-peer"
+	// tlsRefusal replaces the server's first TLS record, and has the size of its header. It stands for statusOverloaded.
+	tlsRefusal = "BUSY\n"
 )
 
 const (
@@ -100,7 +104,7 @@ func readHello(connection net.Conn) ([]byte, error) {
 		return nil, fmt.Errorf("no handshake (%s): %w", handshakeHint, err)
 	}
 	if string(hello[:len(magic)]) != magic {
-		return nil, fmt.Errorf("handshake starts with %q, expected %q (%s)", hello[:len(magic)], magic, handshakeHint)
+		return nil, fmt.Errorf("handshake starts with %q, expected %q (%w)", hello[:len(magic)], magic, errOtherProtocol)
 	}
 	return hello, nil
 }
@@ -143,6 +147,9 @@ func runHandshake(ctx context.Context, address string, config DialConfig, handsh
 		if tlsConfig.ServerName == "" {
 			tlsConfig.ServerName, _, _ = net.SplitHostPort(address)
 		}
+		if config.KeyID == "" {
+			tlsConfig.NextProtos = []string{peerProtocol}
+		}
 		connection = tls.Client(socket, tlsConfig)
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
@@ -151,6 +158,9 @@ func runHandshake(ctx context.Context, address string, config DialConfig, handsh
 	err = handshake(connection, config)
 	if !stopClosing() {
 		return nil, fmt.Errorf("handshake: %w", ctx.Err())
+	}
+	if record, ok := errors.AsType[tls.RecordHeaderError](err); ok && string(record.RecordHeader[:]) == tlsRefusal {
+		err = ErrOverloaded
 	}
 	if err != nil {
 		socket.Close()
@@ -214,10 +224,18 @@ func authenticateToServer(connection net.Conn, config DialConfig) error {
 	return nil
 }
 
+// writeMismatch answers a client of another protocol or TLS setting. It would take a mere close for a restart, and try again.
+func writeMismatch(connection net.Conn) {
+	_, _ = io.WriteString(connection, "unknown protocol or TLS setting\n") // It has at least helloSize bytes.
+}
+
 // handleHello returns the first two messages and the key ID. It refuses a client other than a peer unless admitClient
 // returns true.
 func handleHello(connection net.Conn, admitClient func(keyID string) bool) (hellos, keyID []byte, err error) {
 	clientHello, err := readHello(connection)
+	if errors.Is(err, errOtherProtocol) {
+		writeMismatch(connection)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

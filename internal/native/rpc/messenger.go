@@ -88,6 +88,9 @@ func (m *Messenger) getConnection(key classKey) *connection {
 // isRefusal reports whether the error of a dial shows that no worker listens at the address. A TCP proxy, such as that of a
 // container's published port, accepts the connection and then closes it.
 func isRefusal(err error) bool {
+	if failure, isDisconnect := errors.AsType[*disconnectError](err); isDisconnect {
+		err = failure.cause
+	}
 	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -17,9 +18,9 @@ import (
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/system/descriptors"
 	"github.com/loxbridge/ringcache/internal/system/overload"
 	"github.com/loxbridge/ringcache/internal/system/rawsocket"
+	"github.com/loxbridge/ringcache/internal/system/tlsqueue"
 	"github.com/loxbridge/ringcache/internal/usage"
 )
 
@@ -33,10 +34,7 @@ const (
 const (
 	// maxCallsPerConnection limits the calls in Handler.Serve for one connection.
 	maxCallsPerConnection = 4096
-	// reservedConnections, past MaxConnections, are for peers and for telling other clients so. Further ones are closed
-	// at once.
-	reservedConnections = 4096
-	maxIdleGoroutines   = 64
+	maxIdleGoroutines     = 64
 )
 
 // Request is one call, as a Handler sees it.
@@ -97,6 +95,7 @@ type Handler interface {
 
 // Limits bound what clients can make a server hold. A zero field has its default.
 type Limits struct {
+	// MaxConnections limits the connections of clients. Those of peers have no limit.
 	MaxConnections int
 	// MaxInFlight limits the calls that TryServe did not answer. Further ones get ErrOverloaded.
 	MaxInFlight int
@@ -157,13 +156,20 @@ type Server struct {
 
 	callShares, connectionShares *auth.Shares
 
+	// initialTLS selects config.TLS or queuedTLS for each handshake. It is nil for plain TCP.
+	initialTLS *tls.Config
+	queuedTLS  tlsqueue.Config
+
 	poller          *rawsocket.Poller
 	sweeper         sweeper
 	versionLogLimit rate.Sometimes
 
 	mutex       sync.Mutex
 	connections map[*serverConnection]struct{}
-	closedStats Stats // of the connections that have ended
+	// unidentified has a *serverConnection for each such connection, oldest first. See connectionSlot.
+	unidentified list.List
+	clientCount  int
+	closedStats  Stats // of the connections that have ended
 }
 
 // NewServer returns a server that runs until Close.
@@ -179,6 +185,9 @@ func NewServer(config ServerConfig, handler Handler) *Server {
 		versionLogLimit: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	if config.TLS != nil {
+		s.initialTLS, s.queuedTLS = &tls.Config{GetConfigForClient: s.getTLSConfig}, tlsqueue.NewConfig(config.TLS)
+	}
 	s.poller = rawsocket.NewPoller()
 	s.sweeper = sweeper{connections: map[*serverConnection]struct{}{}, wake: make(chan struct{}, 1)}
 	s.tasks.Go(func() { s.sweeper.run(s.ctx) })
@@ -190,6 +199,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	defer listener.Close()
 	defer context.AfterFunc(s.ctx, func() { listener.Close() })()
 	for {
+		s.waitForUnidentifiedSlot()
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
@@ -205,34 +215,6 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 }
 
-func (s *Server) startConnection(socket *rawsocket.Conn) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.ctx.Err() != nil || len(s.connections) >= s.config.MaxConnections+reservedConnections {
-		socket.Close()
-		return
-	}
-	isPastLimit := len(s.connections) >= s.config.MaxConnections || descriptors.ClassifySocket(socket.GetRaw()) != descriptors.Client
-	connection := newServerConnection(s, socket)
-	s.connections[connection] = struct{}{}
-	s.tasks.Go(func() {
-		var share *auth.Share
-		err := connection.serve(func(keyID string) (ok bool) {
-			if !isPastLimit {
-				share, ok = s.connectionShares.TryAcquire(keyID, s.countFreeConnections(socket))
-			}
-			return ok
-		})
-		share.Release()
-		s.logConnectionError(socket.RemoteAddr(), err)
-		connection.close()
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		delete(s.connections, connection)
-		connection.addStats(&s.closedStats)
-	})
-}
-
 func (s *Server) logConnectionError(client net.Addr, err error) {
 	_, hasOtherVersion := errors.AsType[*VersionError](err)
 	switch {
@@ -243,13 +225,6 @@ func (s *Server) logConnectionError(client net.Addr, err error) {
 	case !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed):
 		s.config.Logger.Debug("native connection failed", "client", client, "error", err)
 	}
-}
-
-// countFreeConnections returns how many clients could still connect if socket were closed.
-func (s *Server) countFreeConnections(socket *rawsocket.Conn) int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return min(s.config.MaxConnections-len(s.connections), descriptors.CountFreeForClients(socket.GetRaw())) + 1
 }
 
 // startTask runs task on another goroutine. It reuses one if it can, because growing a new goroutine's stack costs

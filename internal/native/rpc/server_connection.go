@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -36,6 +37,7 @@ type serverConnection struct {
 	// stream is socket, or TLS over it.
 	socket *rawsocket.Conn
 	stream net.Conn
+	slot   connectionSlot
 
 	// The read loop owns these fields.
 	reader  frameReader
@@ -65,19 +67,22 @@ type serverConnection struct {
 	// The server's sweep owns these fields.
 	sweptSequence uint64
 	stalledFor    time.Duration
+	writtenAt     clock.Time
 
 	writeMutex sync.Mutex // is taken before mutex
 
 	mutex   sync.Mutex
 	cancels map[uint32]context.CancelFunc // of the calls in Handler.Serve; nil after close
 	queued  []byte                        // frames of other goroutines that wait for writeMutex
+	// lastCallAt is the arrival of the latest call that went to Handler.Serve.
+	lastCallAt clock.Time
 }
 
 func newServerConnection(server *Server, socket *rawsocket.Conn) *serverConnection {
 	socket.UsePoller(server.poller)
 	stream := net.Conn(socket)
 	if server.config.TLS != nil {
-		stream = tls.Server(socket, server.config.TLS)
+		stream = tls.Server(socket, server.initialTLS)
 	}
 	return &serverConnection{
 		server:  server,
@@ -104,14 +109,27 @@ func (c *serverConnection) addStats(stats *Stats) {
 	stats.SentBytes += c.sentBytes.Load()
 }
 
-func (c *serverConnection) serve(admitClient func(keyID string) bool) (err error) {
+func (c *serverConnection) authenticate() (*auth.Key, error) {
 	_ = c.stream.SetDeadline(time.Now().Add(handshakeTimeout)) // fails only if the stream is closed, as the next read does
-	if c.request.Caller, err = authenticateClient(c.stream, &c.server.config, admitClient); err != nil {
+	if session, isTLS := c.stream.(*tls.Conn); isTLS {
+		if err := session.HandshakeContext(context.WithValue(context.Background(), connectionKey{}, c)); err != nil {
+			if record, ok := errors.AsType[tls.RecordHeaderError](err); ok && record.Conn != nil {
+				writeMismatch(record.Conn)
+			}
+			return nil, fmt.Errorf("no handshake (%s): %w", handshakeHint, err)
+		}
+	}
+	return authenticateClient(c.stream, &c.server.config, c.admitClient)
+}
+
+func (c *serverConnection) serve() (err error) {
+	if c.request.Caller, err = c.authenticate(); err != nil {
 		if !errors.Is(err, errExchanged) {
 			c.server.failedHandshakes.Add(1)
 		}
 		return err
 	}
+	c.markIdentified()
 	_ = c.stream.SetDeadline(time.Time{})
 	defer c.watchExpiry()()
 	if !c.request.IsFromPeer() {
@@ -329,7 +347,7 @@ func (c *serverConnection) startCall(frame header, head, payload []byte, body *r
 		return false
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	c.cancels[frame.callID] = cancel
+	c.cancels[frame.callID], c.lastCallAt = cancel, c.request.Now
 	c.mutex.Unlock()
 	server.sweeper.add(c)
 

@@ -10,8 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/loxbridge/ringcache/internal/system/descriptors"
 	"github.com/loxbridge/ringcache/internal/system/rawsocket"
 )
@@ -66,8 +64,7 @@ func (c *Connection) CheckDisconnect() {
 }
 
 func (c *Connection) cancelOnHangup(descriptor uintptr) (isCancelled bool) {
-	polled := []unix.PollFd{{Fd: int32(descriptor), Events: pollHangup}}
-	if readyCount, _ := unix.Poll(polled, 0); readyCount <= 0 {
+	if !rawsocket.PollHangup(descriptor) {
 		return false
 	}
 	c.cancel()
@@ -106,7 +103,9 @@ func (c *Connection) serve() {
 	c.handler = c.server.NewHandler(c)
 	c.idleSince.Store(c.server.tick.Load() + 1)
 	if c.server.TLS != nil {
-		c.stream = tls.Server(c.socket, c.server.TLS)
+		session := tls.Server(c.socket, c.server.getInitialTLS())
+		c.stream = session
+		c.isDone = session.HandshakeContext(context.WithValue(context.Background(), connectionKey{}, c)) != nil
 	}
 	for !c.isDone && c.ctx.Err() == nil {
 		if c.server.TLS != nil {

@@ -58,9 +58,14 @@ type Server struct {
 	Timeouts       Timeouts
 	Logger         *slog.Logger
 
-	tick       atomic.Int64
-	isDraining atomic.Bool
-	goroutines sync.WaitGroup
+	tick atomic.Int64
+	// isDraining ends each connection after its next response. isShutDown also refuses new ones.
+	isDraining, isShutDown atomic.Bool
+	// acceptMutex is taken before mutex. Drain holds it to pause accepting.
+	acceptMutex sync.Mutex
+	goroutines  sync.WaitGroup
+	tlsOnce     sync.Once
+	initialTLS  *tls.Config
 
 	mutex       sync.Mutex
 	listeners   []net.Listener
@@ -74,14 +79,15 @@ func (s *Server) Serve(listener net.Listener) error {
 	s.mutex.Lock()
 	s.listeners = append(s.listeners, listener)
 	s.mutex.Unlock()
-	for !s.isDraining.Load() {
+	for !s.isShutDown.Load() {
 		accepted, err := listener.Accept()
 		switch socket, isTCP := accepted.(*net.TCPConn); {
 		case isTCP:
 			s.startConnection(socket)
 		case err == nil:
 			return errors.Join(fmt.Errorf("listener returned %T, expected *net.TCPConn", accepted), accepted.Close())
-		case s.isDraining.Load():
+		case s.isDraining.Load() && errors.Is(err, net.ErrClosed):
+			return nil
 		case errors.Is(err, net.ErrClosed):
 			return err
 		default: // for example, no file descriptor is free
@@ -93,6 +99,8 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 func (s *Server) startConnection(socket *net.TCPConn) {
+	s.acceptMutex.Lock()
+	defer s.acceptMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	raw, err := socket.SyscallConn()
@@ -100,7 +108,7 @@ func (s *Server) startConnection(socket *net.TCPConn) {
 	if err == nil {
 		class = descriptors.ClassifySocket(raw)
 	}
-	if class == descriptors.Reserved || s.isDraining.Load() || len(s.connections) >= s.MaxConnections+maxRejectedConnections {
+	if class == descriptors.Reserved || s.isShutDown.Load() || len(s.connections) >= s.MaxConnections+maxRejectedConnections {
 		socket.Close()
 		return
 	}
@@ -155,6 +163,7 @@ func (s *Server) ConnectionCount() int {
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.mutex.Lock()
 	s.isDraining.Store(true)
+	s.isShutDown.Store(true)
 	for _, listener := range s.listeners {
 		listener.Close()
 	}

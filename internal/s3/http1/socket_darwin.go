@@ -2,9 +2,6 @@ package http1
 
 import "golang.org/x/sys/unix"
 
-// pollHangup is the poll event for a peer that has closed its side, even if input is still unread.
-const pollHangup = unix.POLLHUP
-
 func getUnacknowledgedSize(descriptor int) (int, error) {
 	return unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
 }

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/loxbridge/ringcache/internal/system/zerocopy"
 )
 
@@ -96,6 +98,18 @@ func (c *Conn) DiscardInput() (hasInput bool) {
 		hasInput = errno != syscall.EAGAIN
 	})
 	return hasInput || err != nil
+}
+
+// HasHungUp reports, without waiting, whether either side has closed the connection. It consumes no input.
+func (c *Conn) HasHungUp() (hasHungUp bool) {
+	err := c.raw.Control(func(descriptor uintptr) { hasHungUp = PollHangup(descriptor) })
+	return hasHungUp || err != nil || c.isClosed.Load()
+}
+
+// PollHangup reports, without waiting, whether the peer of the socket descriptor has closed its side.
+func PollHangup(descriptor uintptr) bool {
+	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: pollHangup}}, 0)
+	return readyCount > 0
 }
 
 func (c *Conn) Write(buffer []byte) (int, error) { return c.WritePair(nil, buffer, false) }
