@@ -25,7 +25,7 @@ import (
 
 // Config is the configuration of a Client.
 type Config struct {
-	// Endpoints are the native addresses (host:port) of some workers. One reachable worker is enough.
+	// Endpoints are the native addresses (host:port) of some workers. One reachable worker is enough, so name several.
 	Endpoints                    []string
 	AccessKeyID, SecretAccessKey string
 	// Without an access key, the client assumes Role, an ID or ARN, with the web identity token that GetToken returns. It renews
@@ -36,7 +36,7 @@ type Config struct {
 	TLS *tls.Config
 	// ReadAheadBytes (default 128 MiB) is the memory that all sequential reads together hold ahead of their readers.
 	ReadAheadBytes int64
-	// RetryTimeout (default 30 s) is how long a request is sent again while its worker is unreachable.
+	// RetryTimeout (default 30 s) is how long a request is sent again while its worker is unreachable, and how long Dial waits.
 	RetryTimeout time.Duration
 	// Strict makes every stat, read and listing see direct writes at once, like Client.Strict. It is off because each then takes a
 	// store request, and fails with the store. Turn it on for files that others replace directly. See journal/strict-reads.md.
@@ -87,7 +87,7 @@ type Client struct {
 	retryTimeout time.Duration
 }
 
-// Dial fetches the ring from one of config.Endpoints. ctx limits only that.
+// Dial fetches the ring from one of config.Endpoints. While none answers, it tries again for config.RetryTimeout. ctx limits only Dial.
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"testing/fstest"
 	"testing/iotest"
+	"time"
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/auth"
@@ -52,7 +53,7 @@ func TestDialNamesTheCause(t *testing.T) {
 		"AWS_ACCESS_KEY_ID":   {Endpoints: cluster.GetAddresses()},
 		"not host:port":       {Endpoints: []string{"http://127.0.0.1:1"}, AccessKeyID: id, SecretAccessKey: secret},
 		"rejected access key": {Endpoints: cluster.GetAddresses(), AccessKeyID: id, SecretAccessKey: "wrong"},
-		"connection refused":  {Endpoints: []string{closed.Addr().String()}, AccessKeyID: id, SecretAccessKey: secret},
+		"connection refused":  {Endpoints: []string{closed.Addr().String()}, AccessKeyID: id, SecretAccessKey: secret, RetryTimeout: time.Second},
 	} {
 		if _, err := client.Dial(t.Context(), config); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Dial returned %v, expected an error with %q", err, expected)

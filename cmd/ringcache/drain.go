@@ -53,7 +53,9 @@ func findWorkerAddress(ctx context.Context, settings clientSettings, name string
 	if _, _, err := net.SplitHostPort(name); err == nil {
 		return name, nil
 	}
-	cluster, ringErr := settings.dialRouter(ctx, 0)
+	dialContext, cancel := context.WithTimeout(ctx, statusTimeout) // Dial would wait for a drained endpoint to join the ring.
+	defer cancel()
+	cluster, ringErr := settings.dialRouter(dialContext, 0)
 	if ringErr == nil {
 		defer cluster.Close()
 		members := cluster.Ring().Members

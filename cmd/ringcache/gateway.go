@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"log/slog"
-	"net"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
@@ -13,6 +11,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/s3/readguard"
 	"github.com/loxbridge/ringcache/internal/s3/s3server"
 	"github.com/loxbridge/ringcache/internal/system/overload"
+	"github.com/loxbridge/ringcache/internal/timeouts"
 	"github.com/loxbridge/ringcache/internal/usage"
 	"github.com/loxbridge/ringcache/internal/worker"
 	"github.com/loxbridge/ringcache/internal/worker/admin"
@@ -20,8 +19,7 @@ import (
 )
 
 const (
-	gatewayShutdownTimeout = 30 * time.Second
-	gatewayGuardBytes      = 64 << 20
+	gatewayGuardBytes = 64 << 20
 	// gatewayRequestBytes is for the runtime, requests in progress and garbage.
 	gatewayRequestBytes = 128 << 20
 )
@@ -73,7 +71,7 @@ func (f *gatewayFlags) run(ctx context.Context) error {
 	}
 	defer backend.Close()
 	backend.EnableHostCopy(int64(f.readAheadLimit))
-	listener, err := net.Listen("tcp", f.address)
+	listener, err := listenOrTakeOver(f.address)
 	if err != nil {
 		return err
 	}
@@ -104,10 +102,10 @@ func (f *gatewayFlags) run(ctx context.Context) error {
 		}()
 	}
 	go func() { failures <- server.Serve(listener) }()
+	adminServer := admin.NewHTTPServer(func() bool { return ctx.Err() == nil }, metrics...)
+	defer adminServer.Close()
 	if f.adminAddress != "" {
-		adminServer := admin.NewHTTPServer(func() bool { return ctx.Err() == nil }, metrics...)
 		adminServer.Addr = f.adminAddress
-		defer adminServer.Close()
 		go func() { failures <- adminServer.ListenAndServe() }()
 	}
 	slog.Info("gateway started", "s3", listener.Addr().String(), "workers", len(backend.Ring().Members))
@@ -116,7 +114,11 @@ func (f *gatewayFlags) run(ctx context.Context) error {
 		return err
 	case <-ctx.Done():
 	}
-	shutdownContext, cancel := context.WithTimeout(context.Background(), gatewayShutdownTimeout)
+	shutdownContext, cancel := context.WithTimeout(context.Background(), timeouts.FinishRequests)
 	defer cancel()
-	return server.Shutdown(shutdownContext)
+	adminServer.Close() // The next gateway needs this port too.
+	return server.Drain(shutdownContext, func() {
+		offerPort(shutdownContext, f.address, listener)
+		slog.Info("gateway stopping: it serves until no request is in progress")
+	})
 }

@@ -48,3 +48,7 @@ const (
 	// NativeRead is the longest that a worker holds a stat, a read or a page, for a lease or for the store.
 	NativeRead = 2 * Request
 )
+
+// FinishRequests is how long a stopping worker or gateway waits for the requests that it has accepted. It covers a PUT of 5 GiB
+// at 6 MB/s.
+const FinishRequests = 15 * time.Minute

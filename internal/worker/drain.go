@@ -9,6 +9,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/timeouts"
 )
 
 const (
@@ -16,8 +17,8 @@ const (
 	drainTimeout = 20 * time.Second
 	// expiredDrainTimeout bounds the first wait from the certificate's expiry on.
 	expiredDrainTimeout = 2 * time.Second
-	// finishTimeout bounds the wait for accepted requests afterwards. It covers a PUT of 5 GiB at 6 MB/s.
-	finishTimeout = 15 * time.Minute
+	// finishTimeout bounds the wait for accepted requests afterwards.
+	finishTimeout = timeouts.FinishRequests
 	// stoppingMoveTimeout is how long after SIGTERM a worker stops moving its blocks. Its supervisor will not wait for all of a
 	// large cache, and a worker that restarts keeps its disk tier.
 	stoppingMoveTimeout = 10 * time.Second

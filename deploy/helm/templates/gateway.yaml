@@ -33,7 +33,7 @@ spec:
       # Its token has no permission beyond reading the public keys of the cluster's issuer.
       serviceAccountName: {{ .Release.Name }}-gateway
       {{- include "ringcache.scheduling" (list . $gateway) | nindent 6 }}
-      terminationGracePeriodSeconds: 40
+      terminationGracePeriodSeconds: 965
       securityContext:
         runAsNonRoot: true
         runAsUser: 65532

@@ -3,6 +3,8 @@ package router
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -18,22 +20,20 @@ import (
 
 const (
 	// seedDelay is how long Dial waits for one seed before it also asks the next.
-	seedDelay       = 200 * time.Millisecond
-	maxSeedAttempts = 4
+	seedDelay = 200 * time.Millisecond
 	// Dial asks up to maxCheckedSeeds seeds that are not in the first ring for their cluster, and waits seedCheckTimeout.
 	maxCheckedSeeds, seedCheckTimeout = 8, 500 * time.Millisecond
 )
 
-// Dial fetches the ring from the first of seeds, which are native addresses, to answer. It fails if all of them fail, or if
-// they belong to different clusters.
+// Dial fetches the ring from the first of seeds, which are native addresses, to answer. It waits up to Config.RetryTimeout for one
+// that is restarting or busy. It fails if the seeds belong to different clusters.
 func Dial(ctx context.Context, seeds []string, config Config) (*Router, error) {
 	if len(seeds) == 0 {
 		return nil, object.ErrInvalidArgument.Withf("no endpoint is configured")
 	}
 	r := newRouter(config, nil)
-	for _, index := range rand.Perm(len(seeds)) {
-		r.seeds = append(r.seeds, seeds[index])
-	}
+	r.seeds = slices.Compact(slices.Sorted(slices.Values(seeds)))
+	rand.Shuffle(len(r.seeds), func(first, second int) { r.seeds[first], r.seeds[second] = r.seeds[second], r.seeds[first] })
 	first, err := r.fetchFirstRing(ctx)
 	if err == nil {
 		err = r.checkOtherSeeds(ctx, &first)
@@ -57,42 +57,76 @@ type seedAnswer struct {
 	err  error
 }
 
+// fetchFirstRing asks one seed after another, and each again after a failure that can pass.
 func (r *Router) fetchFirstRing(ctx context.Context) (seedAnswer, error) {
 	ctx, cancel := context.WithTimeout(ctx, r.config.RetryTimeout)
 	defer cancel()
-	answers := make(chan seedAnswer, len(r.seeds))
-	var failures []error
-	for startedCount := 0; len(failures) < len(r.seeds); {
-		if startedCount < len(r.seeds) {
+	answers, startedAt := make(chan seedAnswer), time.Now()
+	failures := map[string]error{} // by seed, the latest
+	var nextSeed <-chan time.Time
+	for startedCount, startsSeed := 0, true; len(failures) < len(r.seeds) || !hasFinalFailure(failures); {
+		if startsSeed && startedCount < len(r.seeds) {
 			seed := r.seeds[startedCount]
-			r.tasks.Go(func() { answers <- r.queryBusySeed(ctx, seed) })
+			r.tasks.Go(func() { r.repeatSeedQuery(ctx, seed, answers) })
 			startedCount++
+			nextSeed = time.After(max(seedDelay, getRepeatDelay(seedDelay, time.Since(startedAt))))
 		}
 		select {
-		case <-time.After(seedDelay):
+		case <-nextSeed:
+			startsSeed = true
 		case answer := <-answers:
 			if answer.err == nil {
 				return answer, nil
 			}
-			failures = append(failures, answer.err)
+			startsSeed, failures[answer.seed] = failures[answer.seed] == nil, answer.err
+			if startsSeed && len(failures) == len(r.seeds) && !hasFinalFailure(failures) {
+				slog.Warn("no endpoint answers; trying again", "timeout", r.config.RetryTimeout, "error", answer.err)
+			}
+		case <-ctx.Done():
+			return seedAnswer{}, joinSeedFailures(failures, ctx.Err())
 		}
 	}
-	// One denial is not final, since that seed's address can have passed to another cluster.
-	for _, err := range failures {
-		if errors.Is(err, object.ErrAccessDenied) {
-			return seedAnswer{}, err
-		}
-	}
-	return seedAnswer{}, errors.Join(failures...)
+	return seedAnswer{}, joinSeedFailures(failures, nil)
 }
 
-// queryBusySeed tries again while seed is busy, as it is when thousands of clients start at once.
-func (r *Router) queryBusySeed(ctx context.Context, seed string) seedAnswer {
-	for attempt := 1; ; attempt++ {
+// isTransient reports whether a seed can answer later: it is restarting, joining or busy.
+func isTransient(err error) bool {
+	return (isRoutingError(err) || errors.Is(err, object.ErrUnavailable) || errors.Is(err, rpc.ErrOverloaded)) && !errors.Is(err, rpc.ErrMismatch)
+}
+
+// hasFinalFailure ends Dial only once every seed has failed, since one seed's address can have passed to another cluster.
+func hasFinalFailure(failures map[string]error) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(failures)), func(err error) bool { return !isTransient(err) })
+}
+
+// joinSeedFailures returns a denial alone. contextErr can be nil.
+func joinSeedFailures(failures map[string]error, contextErr error) error {
+	var joined []error
+	for _, seed := range slices.Sorted(maps.Keys(failures)) {
+		if errors.Is(failures[seed], object.ErrAccessDenied) {
+			return failures[seed]
+		}
+		joined = append(joined, failures[seed])
+	}
+	if len(joined) == 0 || errors.Is(contextErr, context.Canceled) {
+		joined = append(joined, contextErr)
+	}
+	return errors.Join(joined...)
+}
+
+// repeatSeedQuery sends the result of each attempt to answers, until one is final or ctx ends.
+func (r *Router) repeatSeedQuery(ctx context.Context, seed string, answers chan<- seedAnswer) {
+	for startedAt := time.Now(); ; {
 		update, err := r.querySeed(ctx, seed, &ring.Document{})
-		isBusy := errors.Is(err, rpc.ErrTimeout) || errors.Is(err, rpc.ErrOverloaded)
-		if !isBusy || attempt == maxSeedAttempts || clock.Sleep(ctx, rand.N(seedDelay)) != nil {
-			return seedAnswer{update, seed, err}
+		if ctx.Err() != nil {
+			return
+		}
+		select {
+		case answers <- seedAnswer{update, seed, err}:
+		case <-ctx.Done():
+		}
+		if !isTransient(err) || clock.Sleep(ctx, getRepeatDelay(seedDelay, time.Since(startedAt))) != nil {
+			return
 		}
 	}
 }
@@ -103,7 +137,7 @@ func (r *Router) querySeed(ctx context.Context, seed string, known *ring.Documen
 	defer remote.Close()
 	update, err := remote.GetRingUpdate(ctx, known)
 	if err == nil && update.Cluster.IsZero() {
-		err = object.ErrUnavailable.Withf("worker %s has returned a ring without a cluster identity", seed)
+		err = object.ErrInternal.Withf("worker %s has returned a ring without a cluster identity", seed)
 	}
 	return update, err
 }

@@ -69,6 +69,9 @@ func (s *Server) Serve(listener net.Listener) error { return s.http.Serve(listen
 // Shutdown stops accepting, and waits for the requests in progress. When ctx ends it closes their connections.
 func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ctx) }
 
+// Drain is Shutdown, but keeps accepting while any request is in progress. From its call of onStart on, the caller may close a listener.
+func (s *Server) Drain(ctx context.Context, onStart func()) error { return s.http.Drain(ctx, onStart) }
+
 // Close closes every listener and connection, and waits for the handlers to return. It returns nil.
 func (s *Server) Close() error {
 	ctx, cancel := context.WithCancel(context.Background())
