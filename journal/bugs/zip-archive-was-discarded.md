@@ -12,4 +12,4 @@
 
 **Cost.** The writer depends on two function names in `zipfile` and fsspec.
 
-**What remains.** An archive or a file that nothing closes is discarded with a warning, by design. That includes `json.dump(value, fs.open(path, "w"))`.
+**What remains.** An archive or a file that nothing closes is discarded with a warning, by design, except for [the archive of a URL](zip-url-was-never-stored.md). That includes `json.dump(value, fs.open(path, "w"))`.

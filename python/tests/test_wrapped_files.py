@@ -423,3 +423,10 @@ def test_pandas_reads_its_utf16(directory):
 def test_streamed_file_is_not_seekable(open_file, directory, mode, compression):
     with open_file(directory + "/file", mode, compression=compression) as file:
         assert not file.seekable()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="an abandoned file gets the same calls")
+@pytest.mark.filterwarnings("ignore:the write of .* was discarded")
+def test_file_that_only_its_finalizer_closes_is_stored(file_system, directory):
+    file_system.open(directory + "/file", "wb").write(b"whole")
+    assert file_system.exists(directory + "/file")

@@ -47,6 +47,7 @@ from ._types import Entry, Range, Version, strip_scheme
 from ._upload import upload_file
 from ._walk import raise_unless_absent, walk_tree
 from ._writer import AtomicWriter, TextWriter
+from ._zip_archives import adapt_zip_archives
 
 __all__ = ["RingcacheFileSystem"]
 
@@ -576,3 +577,4 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
 adapt_local_caches(RingcacheFileSystem)
 adapt_mapper(RingcacheFileSystem)
 adapt_open_files(RingcacheFileSystem)
+adapt_zip_archives()
