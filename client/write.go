@@ -33,6 +33,9 @@ func newBody(data []byte) object.Body {
 type DeleteOptions struct {
 	Conditions WriteConditions
 	Retention  Retention
+	// IfSameWrite, unless it is zero, is a result of Head. The delete fails with ErrPreconditionFailed if the stored version
+	// has another ETag, Last-Modified or attributes. With Conditions.IfMatch, that covers writes during the call too.
+	IfSameWrite Info
 }
 
 // Delete removes path. An absent path is not an error.
@@ -47,11 +50,11 @@ func (c *Client) DeleteIf(ctx context.Context, path Path, conditions WriteCondit
 
 // DeleteWith is Delete with options.
 func (c *Client) DeleteWith(ctx context.Context, path Path, options DeleteOptions) error {
-	return retryUnapplied(ctx, c.retryTimeout, func() error {
-		return c.router.Delete(ctx, path, object.MutationOptions{
-			Conditions: options.Conditions, Retention: options.Retention, Confirmer: object.LocalCaller,
-		})
-	})
+	sent := object.MutationOptions{Conditions: options.Conditions, Retention: options.Retention, Confirmer: object.LocalCaller}
+	if options.IfSameWrite.Exists() {
+		sent.WriteHash = options.IfSameWrite.HashWrite()
+	}
+	return retryUnapplied(ctx, c.retryTimeout, func() error { return c.router.Delete(ctx, path, sent) })
 }
 
 // Writer writes one object. Nothing is visible before Commit or Close has succeeded. It is not safe for concurrent use.

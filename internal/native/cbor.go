@@ -21,6 +21,8 @@ type arguments struct {
 	IsRemoval  bool               `cbor:"8,keyasint,omitzero"`
 	// Checksum is that of a completed object, or has the algorithm of a body.
 	Checksum object.Checksum `cbor:"22,keyasint,omitzero"`
+	// WriteHash is that of a delete's object.MutationOptions.
+	WriteHash uint64 `cbor:"30,keyasint,omitzero"`
 	// KeyID is the rpc.Call.KeyID of a mutation, whose frame has no head.
 	KeyID string `cbor:"16,keyasint,omitzero"`
 	// ClusterID, Epoch and MemberDigest name the ring that the caller of GetRing already has.
@@ -33,7 +35,7 @@ func (a *arguments) getUpload() object.Upload { return object.Upload{Path: a.Pat
 
 // newMutationArguments is the inverse of Options.GetMutationOptions.
 func newMutationArguments(path object.Path, options object.MutationOptions) arguments {
-	in := arguments{Path: path}
+	in := arguments{Path: path, WriteHash: options.WriteHash}
 	in.Options.Conditions, in.Options.Retention, in.Options.Confirmer = options.Conditions, options.Retention, options.Confirmer
 	return in
 }

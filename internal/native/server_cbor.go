@@ -156,7 +156,9 @@ func (h *handler) serveMutation(ctx context.Context, request *rpc.Request, in *a
 	case methodCopy:
 		out.Version, err = service.Copy(ctx, in.Path, in.Source, in.Options)
 	case methodDelete:
-		err = service.Delete(ctx, in.Path, in.Options.GetMutationOptions())
+		options := in.Options.GetMutationOptions()
+		options.WriteHash = in.WriteHash
+		err = service.Delete(ctx, in.Path, options)
 	case methodCreateUpload:
 		out.UploadID, err = service.CreateUpload(ctx, in.Path, in.Options.PutOptions)
 	case methodUploadPart:

@@ -1,10 +1,13 @@
 package object
 
 import (
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Attributes holds the headers stored with an object (content-type, cache-control, x-amz-meta-*, ...), which a LIST
@@ -102,4 +105,9 @@ type Info struct {
 // IsSameWrite reports whether i and other have one fingerprint and the same attributes, other than those that the store sets.
 func (i Info) IsSameWrite(other Info) bool {
 	return i.Fingerprint == other.Fingerprint && i.Attributes.WithoutStoreHeaders() == other.Attributes.WithoutStoreHeaders()
+}
+
+// HashWrite returns a hash of all that IsSameWrite compares. It is equal in every process, and never 0.
+func (i Info) HashWrite() uint64 {
+	return xxhash.Sum64(fmt.Appendf(nil, "%s %d %d %s", i.ETag.Quoted(), i.Size, i.LastModified, i.Attributes.WithoutStoreHeaders())) | 1
 }

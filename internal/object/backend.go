@@ -102,6 +102,9 @@ type CopySource struct {
 type MutationOptions struct {
 	Conditions WriteConditions
 	Retention  Retention
+	// WriteHash, unless it is 0, makes a delete through the cache fail with ErrPreconditionFailed unless the stored version
+	// has this Info.HashWrite.
+	WriteHash uint64
 	// Checksum is that of the object which CompleteUpload assembles.
 	Checksum  Checksum
 	Confirmer Confirmer `cbor:"-"`

@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/clientrouter"
 	"github.com/loxbridge/ringcache/internal/config"
+	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -82,26 +84,50 @@ func (b *Batch) walkMarkersFirst(directory object.Path, submit func(object.Path,
 // DeleteVersion makes path absent, or returns object.ErrPreconditionFailed if the store holds another version than
 // etag. On a store that has no conditional DELETE, the comparison and the deletion are separate requests.
 func DeleteVersion(ctx context.Context, c *client.Client, path object.Path, etag object.ETag, retention client.Retention) error {
-	err := c.DeleteWith(ctx, path, client.DeleteOptions{Conditions: object.WriteConditions{IfMatch: etag.Quoted()}, Retention: retention})
-	if errors.Is(err, object.ErrNotImplemented) {
-		err = compareAndDelete(ctx, c, path, etag, retention)
-	}
-	if errors.Is(err, object.ErrNotFound) {
-		return nil
-	}
-	return err
+	return deleteIfMatch(ctx, c, path, etag, client.DeleteOptions{Retention: retention})
 }
 
-func compareAndDelete(ctx context.Context, c *client.Client, path object.Path, etag object.ETag, retention client.Retention) error {
-	if err := c.Sync(ctx, path); err != nil {
-		return err
+func deleteIfMatch(ctx context.Context, c *client.Client, path object.Path, etag object.ETag, options client.DeleteOptions) error {
+	conditional := options
+	conditional.Conditions.IfMatch = etag.Quoted()
+	err := c.DeleteWith(ctx, path, conditional)
+	if errors.Is(err, object.ErrNotImplemented) {
+		err = compareAndDelete(ctx, c, path, etag, options)
 	}
-	current, err := c.Stat(ctx, path)
+	return ignoreNotFound(err)
+}
+
+func compareAndDelete(ctx context.Context, c *client.Client, path object.Path, etag object.ETag, options client.DeleteOptions) error {
+	current, err := statCurrentVersion(ctx, c, path)
 	if err != nil {
 		return err
 	}
 	if current.ETag != etag {
 		return object.ErrPreconditionFailed
 	}
-	return c.DeleteWith(ctx, path, client.DeleteOptions{Retention: retention})
+	return c.DeleteWith(ctx, path, options)
+}
+
+func statCurrentVersion(ctx context.Context, c *client.Client, path object.Path) (object.Fingerprint, error) {
+	if err := c.Sync(ctx, path); err != nil {
+		return object.Fingerprint{}, err
+	}
+	return c.Stat(ctx, path)
+}
+
+// ConfirmDeletion returns nil if a DeleteVersion of etag that is unanswered, or whose outcome is unknown, may count as a
+// success. Absence alone does not show that its request has ended, so the owner of path must first know of that request.
+// The error is object.ErrPreconditionFailed if path exists.
+func ConfirmDeletion(ctx context.Context, c *client.Client, path object.Path, etag object.ETag) error {
+	err := clientrouter.Get(c).CallOwner(ctx, path, func(owner *native.Remote) error {
+		_, err := native.CallMethod[struct{}](ctx, owner, native.RecordAbandonedRequestCall, native.AbandonedRequest{Path: path, ETag: etag, IsDelete: true})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if _, err = statCurrentVersion(ctx, c, path); err == nil {
+		return object.ErrPreconditionFailed
+	}
+	return ignoreNotFound(err)
 }

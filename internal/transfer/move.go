@@ -270,27 +270,18 @@ func (m *Mover) copyCurrentVersion(ctx context.Context, result *Result) error {
 	return object.ErrVersionChanged.Withf("the source was overwritten before each of %d attempts to copy it", maxCopyAttempts)
 }
 
-// deleteCopiedVersion compares Last-Modified and the attributes itself, because the store compares only the ETag.
-// It does not repeat a DELETE whose outcome is unknown: that could still be applied after the repetition had succeeded,
-// and remove the same bytes when they are moved back.
+// deleteCopiedVersion has the worker compare Last-Modified and the attributes, because the store compares only the ETag.
+// It does not repeat a DELETE whose outcome is unknown, which could remove the same bytes if they have been moved back.
 func (m *Mover) deleteCopiedVersion(ctx context.Context, result *Result) error {
 	if m.GetRetention != nil {
 		result.retention = m.GetRetention(result)
 	}
-	var current object.Info
-	headSource := func(ctx context.Context) (err error) {
-		current, err = m.headCurrentVersion(ctx, result.Source)
-		return err
-	}
+	path, etag := result.Source, result.SourceInfo.ETag
 	err := m.retry(ctx, isUnapplied, func() error {
-		if err := m.runIdempotent(ctx, headSource); err != nil {
-			return err
-		} else if !current.IsSameWrite(result.SourceInfo) {
-			return object.ErrPreconditionFailed
-		}
-		return DeleteVersion(ctx, m.Client, result.Source, current.ETag, result.retention)
+		return deleteIfMatch(ctx, m.Client, path, etag, client.DeleteOptions{Retention: result.retention, IfSameWrite: result.SourceInfo})
 	})
-	if errors.Is(err, object.ErrInternal) && errors.Is(m.runIdempotent(ctx, headSource), object.ErrNotFound) {
+	confirm := func(ctx context.Context) error { return ConfirmDeletion(ctx, m.Client, path, etag) }
+	if errors.Is(err, object.ErrInternal) && m.runIdempotent(ctx, confirm) == nil {
 		err = nil
 	}
 	if errors.Is(err, object.ErrPreconditionFailed) {

@@ -301,8 +301,19 @@ func TestMover(t *testing.T) {
 			f.expectObjects(expected)
 		})
 	}
-	run("deletes an equal rewrite, as the store does", func(f *fixture, _ *transfer.Mover) { checkEqualRewrite(f, cluster) })
+	run("keeps an equal rewrite, which the store alone deletes", func(f *fixture, _ *transfer.Mover) { checkEqualRewrite(f, cluster) })
 	run("deletes a file under a new marker, as the store does", func(f *fixture, _ *transfer.Mover) { checkRewrittenMarker(f, cluster) })
+	run("known issue: deletes an equal direct rewrite", func(f *fixture, _ *transfer.Mover) { checkEqualDirectRewrite(f, cluster) })
+	run("keeps an equal rewrite that precedes its delete", func(f *fixture, mover *transfer.Mover) {
+		f.putObject("a", "1", "")
+		mover.GetRetention = func(*transfer.Result) client.Retention {
+			f.putObject("a", "1", "x-amz-meta-label: new\r\n")
+			return client.RetainDefault
+		}
+		_, err := mover.Move(f.Context(), f.newPairs("a", "b"))
+		f.expectError(err, nil)
+		f.expectObjects("a=1", "b=1")
+	})
 	for name, deleteLog := range map[string]func(*fixture, *transfer.Mover, []transfer.Pair) error{
 		"move": func(f *fixture, mover *transfer.Mover, pairs []transfer.Pair) error {
 			_, err := mover.Move(f.Context(), pairs)

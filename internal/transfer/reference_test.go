@@ -5,13 +5,14 @@ import (
 	"strings"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 	"github.com/loxbridge/ringcache/internal/transfer"
 )
 
-// A DELETE can depend only on the ETag of its own key. So a move has two races that no client of the store can close. These
+// A DELETE can depend only on the ETag of its own key. So a move has two races that no client of the store alone can close. These
 // checks run the requests of a move at the store and through the cache, and compare both with the result of a Mover.
 
 // runOnBothEndpoints calls program with a directory of its own for each endpoint, and returns its objects as "KEY=CONTENT".
@@ -56,7 +57,19 @@ func checkEqualRewrite(f *fixture, cluster *localcluster.Cluster) {
 	})
 	f.putObject("a", "1", "")
 	f.moveAround(f.newPairs("a", "b"), "DeleteObject", "a", func() { f.putObject("a", "1", attributes) })
-	f.expectObjects(expected...)
+	f.expectObjects(append([]string{"a=1"}, expected...)...) // The owner knows of the DELETE, and gives the rewrite another ETag.
+}
+
+func checkEqualDirectRewrite(f *fixture, cluster *localcluster.Cluster) {
+	direct := storetest.Dial(f.T, cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
+	f.putObject("a", "1", "")
+	f.moveAround(f.newPairs("a", "b"), "DeleteObject", "a", func() {
+		body := object.Body{Reader: strings.NewReader("1"), Size: 1}
+		_, err := direct.Put(f.Context(), f.prefix+"a", body, object.PutOptions{Attributes: "x-amz-meta-label: new\r\n"})
+		f.expectError(err, nil)
+	})
+	_, err := direct.Head(f.Context(), f.prefix+"a")
+	knownissue.Check(f, err == nil, "a move deletes only the write that it has copied")
 }
 
 func checkRewrittenMarker(f *fixture, cluster *localcluster.Cluster) {

@@ -177,12 +177,17 @@ func (f *fileSystem) deleteVersion(path object.Path, version object.Fingerprint,
 		current, err := f.statCurrentFile(path)
 		return err == nil && !current.Exists()
 	}
+	isConfirmed := func() bool {
+		ctx, cancel := f.newRequestContext()
+		defer cancel()
+		return transfer.ConfirmDeletion(ctx, f.Client, path, version.ETag) == nil
+	}
 	// The kernel locks the directory until the reply, so that must not wait for a worker that has paused after the delete.
-	var wasSeenAbsent atomic.Bool
+	var wasConfirmed atomic.Bool
 	go func() {
 		for clock.Sleep(ctx, deletePollDelay) == nil {
-			if isAbsent() {
-				wasSeenAbsent.Store(true)
+			if isAbsent() && isConfirmed() {
+				wasConfirmed.Store(true)
 				cancel()
 			}
 		}
@@ -190,7 +195,7 @@ func (f *fileSystem) deleteVersion(path object.Path, version object.Fingerprint,
 	_, err := retryUnapplied(func() (struct{}, error) {
 		return struct{}{}, transfer.DeleteVersion(ctx, f.Client, path, version.ETag, retention)
 	})
-	if wasSeenAbsent.Load() || (errors.Is(err, object.ErrInternal) && isAbsent()) {
+	if wasConfirmed.Load() || (errors.Is(err, object.ErrInternal) && isConfirmed()) {
 		return nil
 	}
 	return err

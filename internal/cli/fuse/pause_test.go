@@ -12,6 +12,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
+	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
@@ -26,6 +27,40 @@ func TestLookupBesideUnlinkAtPausedWorker(t *testing.T) {
 	if !isLookupServedInTime(t, "d/removed", "DeleteObject", os.Remove) {
 		t.Error("this does not hold: " + lookupPromise)
 	}
+}
+
+// The unlink succeeds once the file is absent, while the paused worker's DELETE is still at the store.
+func TestRewriteSurvivesAnUnlinkAtPausedWorker(t *testing.T) {
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
+	const key = "job/_SUCCESS"
+	f := startCluster(t).startMount()
+	routes, err := router.Dial(t.Context(), []string{f.cluster.Workers[0].NativeAddress},
+		router.Config{Dial: rpc.DialConfig{KeyID: f.cluster.AccessKeyID, Secret: f.cluster.Secret}})
+	f.check(err)
+	defer routes.Close()
+	f.put("job/part-0", nil)
+	f.put(key, nil)
+	id, err := f.control.AddFault(t.Context(), emulator.Fault{
+		Kind: emulator.FaultHoldRequest, Count: 1, Prefix: f.getObjectPath(key), Operations: []string{"DeleteObject"},
+	})
+	f.check(err)
+	ownerID, removed := routes.Ring().GetOwner(f.getObjectPath(key).Hash()).ID, make(chan error)
+	go func() { removed <- os.Remove(f.getPath(key)) }()
+	f.check(f.control.WaitForFault(t.Context(), id, 1))
+	for _, worker := range f.cluster.Workers {
+		if worker.Name == ownerID {
+			worker.Pause()
+			defer worker.Resume()
+		}
+	}
+	f.check(f.direct.Delete(t.Context(), f.getObjectPath(key), object.MutationOptions{}))
+	f.check(<-removed)
+	f.put(key, nil)
+	f.check(f.control.RemoveFault(t.Context(), id))
+	time.Sleep(500 * time.Millisecond) // The store applies the DELETE, whose response nobody reads.
+	f.checkStored(key, "")
 }
 
 // The mount cannot tell the marker of its own mkdir from another's, so it must wait for the reply.

@@ -51,6 +51,8 @@ type Action struct {
 type Version struct {
 	// ETag is zero for an absent or unknown path.
 	ETag object.ETag
+	// WriteHash is the object.Info.HashWrite of a HEAD's result.
+	WriteHash uint64
 	// NeedsCopy says that nothing exempts the version from the trash.
 	NeedsCopy bool
 }
@@ -68,7 +70,7 @@ var ErrImmutable = object.ErrAccessDenied.Withf("the file exists and is under an
 // Machine decides the requests of one write-through. It does no I/O.
 //
 // Every mutation carries a condition that was chosen while its client still waited. So however late it reaches the store,
-// it cannot overwrite a write that started after the client gave up.
+// it cannot overwrite a write that started after the client gave up, unless that has the same ETag. See layout.go.
 // A mutation is resent only after a response that proves it was not applied.
 //
 // With a trash, the order is HEAD, copy, and the mutation under the copied ETag. So a copy that fails destroys nothing,
@@ -77,6 +79,8 @@ type Machine struct {
 	Kind Kind
 	// Conditions are the client's. The store evaluates them.
 	Conditions object.WriteConditions
+	// WriteHash, unless it is 0, is that of the only version that a delete may remove. No store evaluates it.
+	WriteHash uint64
 	// IsUnconditional says that the store ignores conditions on this kind of mutation.
 	IsUnconditional bool
 	// IsImmutable says that the mutation may only create the path (R23).
@@ -108,6 +112,8 @@ func (m *Machine) Start() Action {
 		return Action{Step: StepReply, Err: object.ErrNotImplemented.Withf("the store does not enforce conditions on this operation")}
 	case m.HasTrash && m.Conditions.IfNoneMatch != "" && m.Conditions.IfNoneMatch != "*":
 		return Action{Step: StepReply, Err: object.ErrNotImplemented.Withf("If-None-Match is %q, expected *", m.Conditions.IfNoneMatch)}
+	case m.WriteHash != 0:
+		return Action{Step: StepHead}
 	case m.IsImmutable && !m.canOnlyCreate():
 		return Action{Step: StepHead}
 	case m.HasTrash && m.Conditions.IfNoneMatch == "" && (m.Kind == KindDelete || m.IsUnconditional):
@@ -176,6 +182,8 @@ func (m *Machine) HandleHead(found Version, err error) Action {
 	case err != nil:
 		return m.finish(err)
 	case !m.matchesClient(found.ETag):
+		return m.finish(object.ErrPreconditionFailed)
+	case m.WriteHash != 0 && found.WriteHash != m.WriteHash:
 		return m.finish(object.ErrPreconditionFailed)
 	case m.IsImmutable: // R23
 		return m.finish(ErrImmutable)

@@ -2,6 +2,7 @@ package writethrough
 
 import (
 	"context"
+	"crypto/md5"
 	"errors"
 	"time"
 
@@ -18,6 +19,12 @@ type mutation struct {
 	bodySize int64
 	body     *spool // nil unless it is a PUT
 	send     func(context.Context, object.WriteConditions) (object.ETag, error)
+	// properties are those that the client has named, if the request has any.
+	properties object.Properties
+	// optionsHash is storeRequest.optionsHash.
+	optionsHash uint64
+	// guard stands for the DELETE of a mutation with a WriteHash, from before the HEAD that compares it.
+	guard *storeRequest
 
 	// unlock and renewLock are nil until the mutation has waited for its path's lock.
 	unlock, renewLock   func()
@@ -83,6 +90,9 @@ func (w *Writer) run(ctx context.Context, m *mutation) (object.ETag, error) {
 			}
 			cancel()
 		case StepReply:
+			if m.guard != nil {
+				w.requests.finish(m.guard, min(getOutcome(action.Err), outcomeApplied), object.ETag{}) // The DELETE has its own record.
+			}
 			return m.etag, action.Err
 		}
 	}
@@ -111,7 +121,7 @@ func (m *mutation) unlockPath() {
 
 func (w *Writer) guessVersion(ctx context.Context, m *mutation) (guess Version, isKnown bool) {
 	version, isKnown := w.findLastKnownVersion(ctx, m)
-	return Version{version.ETag, version.Exists() && !w.isGuessExempt(m, version)}, isKnown
+	return Version{ETag: version.ETag, NeedsCopy: version.Exists() && !w.isGuessExempt(m, version)}, isKnown
 }
 
 // findLastKnownVersion returns only an ETag unless the version is from the owner's valid entry.
@@ -157,6 +167,13 @@ func (w *Writer) headVersion(ctx context.Context, m *mutation) (_ Version, err e
 		m.unlock = nil
 	}
 	w.lockPath(ctx, m)
+	if m.WriteHash != 0 && m.guard == nil && !m.IsUnconditional {
+		guard := &storeRequest{path: m.path, ifMatch: m.Conditions.IfMatch, namesWrite: true}
+		if err := w.requests.add(guard, maxUnknownOutcomeCount); err != nil {
+			return Version{}, err
+		}
+		m.guard = guard
+	}
 	m.found, err = w.config.Store.Inspect(ctx, m.path)
 	w.proofs.recordStoreDate(m.found.Date)
 	if m.Kind == KindDelete && errors.Is(err, object.ErrNotFound) {
@@ -165,7 +182,7 @@ func (w *Writer) headVersion(ctx context.Context, m *mutation) (_ Version, err e
 			err = bucketErr
 		}
 	}
-	return Version{m.found.ETag, err == nil && w.needsCopy(m)}, err
+	return Version{m.found.ETag, m.found.HashWrite(), err == nil && w.needsCopy(m)}, err
 }
 
 // checkFencing refuses a mutation that could replace a later write if it reached the store after its client gave up.
@@ -216,9 +233,25 @@ func (w *Writer) explainInterruption(ctx context.Context, m *mutation, condition
 	return cause
 }
 
+// sendAttempt sends m once. It returns an ETag only if no earlier request of this worker can destroy that version.
+func (w *Writer) sendAttempt(ctx context.Context, m *mutation, conditions object.WriteConditions) (object.ETag, error) {
+	request := &storeRequest{path: m.path, ifMatch: conditions.IfMatch, optionsHash: m.optionsHash}
+	if replaced := object.ParseETag(conditions.IfMatch); replaced.IsSinglePart() && m.body != nil && m.body.contentMD5 != nil {
+		request.keepsBytes = [md5.Size]byte(m.body.contentMD5.Sum(nil)) == replaced.Digest
+	}
+	etag, isAtRisk, err := w.sendRequest(ctx, request, func() (object.ETag, error) { return m.send(ctx, conditions) })
+	if isAtRisk {
+		return w.changeETag(ctx, m, etag)
+	}
+	return etag, err
+}
+
 func (w *Writer) sendMutation(ctx context.Context, m *mutation, conditions object.WriteConditions) (err error) {
 	if err := w.checkFencing(m, conditions.IfMatch != ""); err != nil {
 		return err
+	}
+	if conditions.IfMatch != "" || w.requests.hasConditionalRequest(m.path, object.ETag{}) {
+		w.lockPath(ctx, m) // Only a request that the store answers late then makes another write change its ETag.
 	}
 	replacedETag := w.findReplacedETag(ctx, m, conditions)
 	if err := m.confirmSend(ctx, conditions); err != nil {
@@ -226,7 +259,7 @@ func (w *Writer) sendMutation(ctx context.Context, m *mutation, conditions objec
 	}
 	wasStreaming := m.isStreaming()
 	sendCtx, responseDate := store.WithResponseDate(ctx)
-	m.etag, err = w.replacements.sendAndLog(sendCtx, m, conditions, replacedETag)
+	m.etag, err = w.replacements.sendAndLog(m, replacedETag, func() (object.ETag, error) { return w.sendAttempt(sendCtx, m, conditions) })
 	if m.bodySize > store.MaxSmallBodySize {
 		if m.rejectionCount == 0 || wasStreaming {
 			m.deadline = clock.Now().Add(sendWindow)

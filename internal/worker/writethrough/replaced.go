@@ -91,9 +91,7 @@ func (w *Writer) findReplacedETag(ctx context.Context, m *mutation, conditions o
 }
 
 // sendAndLog sends m once, and logs the versions that it replaces and creates.
-func (l *replacementLog) sendAndLog(
-	ctx context.Context, m *mutation, conditions object.WriteConditions, replacedETag object.ETag,
-) (etag object.ETag, err error) {
+func (l *replacementLog) sendAndLog(m *mutation, replacedETag object.ETag, send func() (object.ETag, error)) (etag object.ETag, err error) {
 	defer func() {
 		if err == nil && !etag.IsZero() {
 			l.mutex.Lock()
@@ -105,11 +103,11 @@ func (l *replacementLog) sendAndLog(
 		}
 	}()
 	if replacedETag.IsZero() {
-		return m.send(ctx, conditions)
+		return send()
 	}
 	versionHash := object.HashVersion(m.path, replacedETag)
 	l.update(versionHash, func(entry *replacement) { entry.pendingCount++ })
-	etag, err = m.send(ctx, conditions)
+	etag, err = send()
 	l.update(versionHash, func(entry *replacement) {
 		entry.pendingCount = max(entry.pendingCount-1, 0) // The entry can have been evicted.
 		if err == nil {
@@ -181,6 +179,7 @@ func searchLogs(
 
 // Register adds the calls of w to server.
 func (w *Writer) Register(server *native.Server) {
+	w.registerAbandonedRequestCalls(server)
 	native.RegisterMethod(server, readhistory.WasReplacedCall, auth.Read, func(ctx context.Context, caller *auth.Key, query readhistory.ReplacementQuery) (bool, error) {
 		return searchLogs(ctx, server, caller, query.Path, readhistory.WasReplacedCall, query, func() bool { return w.replacements.handleQuery(ctx, query) })
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"os"
 	"slices"
@@ -48,6 +49,7 @@ var errSendWindowEnded = object.ErrUnavailable.Withf("the write could not be app
 // Store is the part of the store client that write-through uses. A mutation's object.ErrInternal is an unknown outcome.
 type Store interface {
 	object.Writer
+	Get(ctx context.Context, path object.Path, options object.GetOptions) (object.GetResult, error)
 	Head(ctx context.Context, path object.Path) (object.Info, error)
 	Inspect(ctx context.Context, path object.Path) (object.Details, error)
 	HeadBucket(ctx context.Context, bucket string) error
@@ -103,6 +105,7 @@ type Writer struct {
 type writerState struct {
 	spoolMemory, smallSpoolMemory, loanMemory *semaphore.Weighted
 	keys                                      keyTable
+	requests                                  requestTable
 	replacements                              replacementLog
 	proofs                                    proofLog
 	outage                                    outageSignal
@@ -161,6 +164,7 @@ func (w *Writer) Put(ctx context.Context, path object.Path, body object.Body, op
 		m := &mutation{
 			Machine: Machine{Kind: KindPut, Conditions: options.Conditions},
 			path:    path, options: options.GetMutationOptions(), bodySize: body.Size, body: spooled,
+			properties: options.Properties, optionsHash: hashOptions(options),
 		}
 		m.send = func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
 			var lateConfirmer object.Confirmer
@@ -178,6 +182,15 @@ func (w *Writer) Put(ctx context.Context, path object.Path, body object.Body, op
 			return w.runPut(ctx, m, options)
 		}
 		return w.config.Admit(ctx, path, func(ctx context.Context) (object.ETag, error) { return w.runPut(ctx, m, options) })
+	})
+}
+
+var optionsSeed = maphash.MakeSeed()
+
+// hashOptions covers what a PUT with options stores beside its bytes.
+func hashOptions(options object.PutOptions) uint64 {
+	return maphash.Comparable(optionsSeed, object.PutOptions{
+		Attributes: options.Attributes, Properties: options.Properties, KeepsMetadata: options.KeepsMetadata, Inheritance: options.Inheritance,
 	})
 }
 
@@ -202,7 +215,8 @@ func (w *Writer) Copy(
 	ctx context.Context, path object.Path, source object.CopySource, options object.CopyOptions,
 ) (version object.Fingerprint, err error) {
 	requested := options.GetMutationOptions()
-	_, err = w.Commit(ctx, path, OperationCopy, requested, func(ctx context.Context, conditions object.WriteConditions) (_ object.ETag, err error) {
+	m := &mutation{Machine: w.newMachine(OperationCopy, requested), path: path, options: requested, properties: options.Properties}
+	m.send = func(ctx context.Context, conditions object.WriteConditions) (_ object.ETag, err error) {
 		options.Conditions = conditions
 		version, err = w.config.Store.Copy(ctx, path, source, options)
 		mayHaveFailedSourceCondition := errors.Is(err, object.ErrPreconditionFailed) && source.Conditions != (object.ReadConditions{})
@@ -215,7 +229,9 @@ func (w *Writer) Copy(
 			}
 		}
 		return version.ETag, err
-	})
+	}
+	etag, err := w.run(ctx, m)
+	version.ETag = etag
 	if failure, ok := errors.AsType[sourceError](err); ok {
 		err = failure.cause
 	} else if isImmutableRefusal(err) {
@@ -229,7 +245,7 @@ func (w *Writer) Copy(
 
 // Delete implements object.Writer.
 func (w *Writer) Delete(ctx context.Context, path object.Path, options object.MutationOptions) error {
-	machine := Machine{Kind: KindDelete, Conditions: options.Conditions, IsUnconditional: w.config.Capabilities.IgnoresDeleteConditions}
+	machine := Machine{Kind: KindDelete, Conditions: options.Conditions, WriteHash: options.WriteHash, IsUnconditional: w.config.Capabilities.IgnoresDeleteConditions}
 	_, err := w.config.Admit(ctx, path, func(ctx context.Context) (object.ETag, error) {
 		return w.run(ctx, &mutation{Machine: machine, path: path, options: options, send: func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
 			return object.ETag{}, w.config.Store.Delete(ctx, path, object.MutationOptions{Conditions: conditions})
@@ -278,6 +294,10 @@ func (w *Writer) Commit(
 	ctx context.Context, path object.Path, operation Operation, options object.MutationOptions,
 	send func(context.Context, object.WriteConditions) (object.ETag, error),
 ) (object.ETag, error) {
+	return w.run(ctx, &mutation{Machine: w.newMachine(operation, options), path: path, options: options, send: send})
+}
+
+func (w *Writer) newMachine(operation Operation, options object.MutationOptions) Machine {
 	machine := Machine{Kind: KindPut, Conditions: options.Conditions}
 	switch operation {
 	case OperationCopy:
@@ -285,5 +305,5 @@ func (w *Writer) Commit(
 	case OperationComplete:
 		machine.Kind, machine.IsUnconditional = KindComplete, w.config.Capabilities.IgnoresCompleteConditions
 	}
-	return w.run(ctx, &mutation{Machine: machine, path: path, options: options, send: send})
+	return machine
 }

@@ -1,0 +1,14 @@
+package native
+
+import "github.com/loxbridge/ringcache/internal/object"
+
+// RecordAbandonedRequestCall takes an AbandonedRequest. After it, the path's owner acknowledges no write that it can destroy.
+const RecordAbandonedRequestCall = "record-abandoned-request"
+
+// AbandonedRequest is a delete or an overwrite of the version ETag that the store can still apply.
+type AbandonedRequest struct {
+	Path object.Path
+	ETag object.ETag
+	// IsDelete is set by a client, which cannot tell whether the DELETE was sent with its condition.
+	IsDelete bool
+}
