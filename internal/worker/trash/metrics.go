@@ -10,7 +10,6 @@ import (
 // The values of the label cause.
 const (
 	causeExpired = "expired"
-	causeThinned = "thinned"
 	causePurged  = "purged"
 )
 
@@ -34,7 +33,7 @@ func newMetrics() metrics {
 	for _, reason := range []string{writethrough.ReasonDeleted, writethrough.ReasonOverwritten, object.RetainMissed.String()} {
 		m.copies.WithLabelValues(reason)
 	}
-	for _, cause := range []string{causeExpired, causeThinned, causePurged} {
+	for _, cause := range []string{causeExpired, causePurged} {
 		m.removals.WithLabelValues(cause)
 	}
 	return m

@@ -37,7 +37,7 @@ type copyID struct {
 	reason string
 	// nonce is the worker's time in microseconds, and 32 random bits.
 	nonce string
-	// isRedundant marks a copy that exists only at a client's request, and may be removed after a day. See thinner.
+	// isRedundant is the suffix -r, which has no effect. Only the copies of releases up to 0.2.0 have it.
 	isRedundant bool
 }
 

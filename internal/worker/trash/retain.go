@@ -30,10 +30,9 @@ var ErrCopyFailed = &object.Error{Code: "TrashCopyFailed", Status: http.StatusFo
 
 // copyKey is equal for the requests that one copy can serve.
 type copyKey struct {
-	path        object.Path
-	version     object.Info
-	reason      string
-	isRedundant bool
+	path    object.Path
+	version object.Info
+	reason  string
 }
 
 // copyTask is a copy that is in progress or has ended.
@@ -84,7 +83,7 @@ func (t *Trash) Retain(ctx context.Context, request writethrough.RetainRequest) 
 }
 
 func (t *Trash) findOrStartCopy(ctx context.Context, request writethrough.RetainRequest) (*copyTask, error) {
-	key := copyKey{request.Path, request.Version.Info, request.Reason, request.IsRedundant}
+	key := copyKey{request.Path, request.Version.Info, request.Reason}
 	t.mutex.Lock()
 	latest := t.getLatestCopyLocked(key)
 	t.mutex.Unlock()
@@ -99,7 +98,7 @@ func (t *Trash) findOrStartCopy(ctx context.Context, request writethrough.Retain
 	if err := t.waitForRateLimit(ctx, location); err != nil {
 		return nil, err
 	}
-	id := copyID{getStoreTime(request.Version.Date).Add(t.config.Retention).Unix(), request.Reason, newNonce(), request.IsRedundant}
+	id := copyID{getStoreTime(request.Version.Date).Add(t.config.Retention).Unix(), request.Reason, newNonce(), false}
 	directory, isHashed := getShard(location, native.GetTrashShard(request.Path)).getDirectory(request.Path)
 	task := &copyTask{RetainRequest: request, name: directory + object.Path(id.String()), isHashed: isHashed, done: make(chan struct{})}
 

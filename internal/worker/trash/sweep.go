@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,8 +18,6 @@ const (
 	sweepsPerRetention, minSweepInterval, maxSweepInterval = 8, time.Second, time.Hour
 	// maxFirstSweepDelay lets a worker that is restarted often still sweep.
 	maxFirstSweepDelay = 5 * time.Minute
-	// thinningAge is how long every redundant copy is kept.
-	thinningAge = 24 * time.Hour
 	// maxUploadAge is when a multipart copy counts as left by a crashed worker.
 	maxUploadAge = 24 * time.Hour
 	// deleteConcurrency is also the most requests that a sweep or a purge puts ahead of a copy at the rate limit.
@@ -55,10 +51,7 @@ func (t *Trash) sweepOwnedShards(ctx context.Context) {
 func (t *Trash) sweepShard(ctx context.Context, s shard) error {
 	var deletes errgroup.Group
 	deletes.SetLimit(deleteConcurrency)
-	remove := func(stored storedObject, cause string) {
-		deletes.Go(func() error { return t.removeCopy(ctx, stored, cause) })
-	}
-	lister, redundant := t.newLister(), thinner{}
+	lister := t.newLister()
 	var previous storedObject
 	for stored, err := range lister.listObjects(ctx, s, object.Path(s), "") {
 		now := getStoreTime(lister.date)
@@ -67,13 +60,7 @@ func (t *Trash) sweepShard(ctx context.Context, s shard) error {
 			return errors.Join(err, deletes.Wait())
 		case stored.isRecord && stored.name == previous.name+recordSuffix: // It is deleted with its copy.
 		case stored.expiry < now.Unix():
-			remove(stored, causeExpired)
-		case stored.isRedundant && !stored.isRecord:
-			for _, superseded := range redundant.add(stored) {
-				if now.Sub(time.Unix(superseded.LastModified, 0)) > thinningAge {
-					remove(superseded, causeThinned)
-				}
-			}
+			deletes.Go(func() error { return t.removeCopy(ctx, stored, causeExpired) })
 		}
 		previous = stored
 	}
@@ -113,22 +100,4 @@ func (t *Trash) abortUploads(ctx context.Context, prefix object.Path, isSelected
 		}
 	}
 	return err
-}
-
-// thinner finds the redundant copies that are neither the newest nor the largest of their path. A job that rewrites a
-// checkpoint would otherwise keep every one for the whole retention. It maps a directory to those two copies so far.
-type thinner map[object.Path][2]storedObject
-
-// add takes the copies of a shard in the order of their names, and returns those that stored has superseded, or stored itself.
-func (t thinner) add(stored storedObject) (superseded []storedObject) {
-	maps.DeleteFunc(t, func(directory object.Path, _ [2]storedObject) bool { return !stored.name.HasPrefix(directory) })
-	candidates := []storedObject{stored}
-	if kept, ok := t[stored.directory]; ok {
-		candidates = slices.Compact(append(candidates, kept[:]...))
-	}
-	compareAge := func(a, b storedObject) int { return native.CompareTrashEntries(a.toEntry(""), b.toEntry("")) }
-	newest := slices.MaxFunc(candidates, compareAge)
-	largest := slices.MaxFunc(candidates, func(a, b storedObject) int { return cmp.Or(cmp.Compare(a.Size, b.Size), compareAge(a, b)) })
-	t[stored.directory] = [2]storedObject{newest, largest}
-	return slices.DeleteFunc(candidates, func(candidate storedObject) bool { return candidate == newest || candidate == largest })
 }

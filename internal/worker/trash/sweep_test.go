@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -60,22 +61,26 @@ func TestCopiesExpireByTheStoreClock(t *testing.T) {
 	}
 }
 
-func TestOnlyTheNewestAndLargestRedundantCopiesOutlastADay(t *testing.T) {
+func TestEveryCopyOfAPathLastsForTheRetention(t *testing.T) {
 	f, setOffset := newFixtureWithStoreClock(t)
 	f.putDirectly(testPath, "direct")
 	for _, content := range []string{"first", "the largest", "third", "fourth", "last", "current"} {
 		f.check(f.put(testPath, content, object.RetainClose))
-		f.check(f.put(testPath+"/1", content[:1], object.RetainTruncation))
+		f.check(f.put(testPath+"/1", content[2:], object.RetainTruncation))
 	}
 	f.check(f.delete(testPath, object.RetainMissed))
 	if log := f.log.String(); strings.Count(log, "level=WARN") != 1 {
 		t.Errorf("the log is %q, expected one warning, of the missed version", log)
 	}
-	setOffset(thinningAge - time.Minute)
-	if f.sweepOwnedShards(t.Context()); f.getMetric("removals_total", causeThinned) != 0 {
-		t.Fatal("a copy was removed within a day")
+	directory, _ := getShard(testControl, native.GetTrashShard(testPath+"/2")).getDirectory(testPath + "/2")
+	for _, content := range []string{"a", "bb", "c"} { // as 0.2.0 named them
+		f.putDirectly(directory+object.Path(copyID{time.Now().Add(DefaultRetention).Unix(), "close", newNonce(), true}.String()), content)
 	}
-	setOffset(thinningAge + time.Minute)
+	setOffset(DefaultRetention - time.Minute)
 	f.sweepOwnedShards(t.Context())
-	f.expectCopies("close:direct", "close:the largest", "close:last", "missed:current", "truncation:l")
+	f.expectCopies("close:direct", "close:first", "close:the largest", "close:third", "close:fourth", "close:last", "missed:current",
+		"truncation:rst", "truncation:e largest", "truncation:ird", "truncation:urth", "truncation:st", "close:a", "close:bb", "close:c")
+	setOffset(DefaultRetention + time.Minute)
+	f.sweepOwnedShards(t.Context())
+	f.expectCopies()
 }

@@ -46,8 +46,6 @@ type RetainRequest struct {
 	Version object.Details
 	// Reason is up to 16 lowercase letters.
 	Reason string
-	// IsRedundant says that the version is exempt, and only the client's doubt about its own write asks for the copy.
-	IsRedundant bool
 	// IsEarly says that no mutation waits for the copy yet, so Retain returns once it has started.
 	IsEarly bool
 }
@@ -173,8 +171,7 @@ func (w *Writer) newRetainRequest(m *mutation) RetainRequest {
 	request := RetainRequest{Path: m.path, Version: m.found, Reason: ReasonOverwritten, Caller: w.caller}
 	switch retention := m.options.Retention; {
 	case retention.IsRequested():
-		isDoubt := retention == object.RetainClose || retention == object.RetainTruncation
-		request.Reason, request.IsRedundant = retention.String(), isDoubt && w.isExempt(m.path, m.found.Fingerprint)
+		request.Reason = retention.String()
 	case m.Kind == KindDelete:
 		request.Reason = ReasonDeleted
 	}
