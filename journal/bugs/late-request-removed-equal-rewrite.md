@@ -38,6 +38,10 @@ four successful renames left a file under no name. A move also deleted a rewrite
   queued one look the same, so the only fence is to refuse the delete for 15 minutes. That would fail every rename of a temporary file after one 500, to prevent the return of a
   file, which loses no bytes.
 - *A direct write* of the same bytes passes no worker (`TestMover/known_issue:_deletes_an_equal_direct_rewrite`), and a store that ignores conditions has no fence (`TestKnownIssuesOfStores/LateDelete`).
+- *No layout is left* (`TestKnownIssueTwoFailedDeletesBlockEqualBytes`), which costs availability. I had guessed that two unknown outcomes for the same small content of one key were too rare
+  to meet. The mount's differential test, which fails every fifth call on three names, met them in 7 of 40 seeds of its mixed workload, always with an empty file. A part below 5 MiB must be the last, so there is no third ETag.
+  Sending overwrites as uploads would let an abort settle them, but in three of those eight cases the second request was a DELETE, which nothing revokes. Acknowledging anyway would be the original bug.
+  So the write fails, and that test continues its steps in a new directory after this one refusal.
 
 **Tests.** `TestRewriteOfEqualBytesSurvivesALateRequest` (12 cases), `TestWriteSurvivesAnUnansweredDelete`, `TestDeleteOfOneWriteSparesARewrite`,
 `TestRewriteSurvivesAnUnlinkAtPausedWorker` and two cases of `TestMover`. One of those had asserted the loss, as "the same as the store". The testers' three scripts hold.

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
@@ -78,7 +79,8 @@ type comparison struct {
 	localRoot string
 	listener  net.Listener
 	// directory stays open on the mount.
-	directory *os.File
+	directory        *os.File
+	step, faultCount int
 	// faultKind is that of the last fault.
 	faultKind   emulator.FaultKind
 	agents      []*agent
@@ -114,15 +116,20 @@ func repeatWords(text string) (words []string) {
 func testAgainstLocalFileSystem(f fixture) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		for _, workload := range workloads {
-			f.runInDirectory(fmt.Sprint(workload.name, "-seed-", seed), func(f fixture) {
-				c := &comparison{fixture: f, random: rand.New(rand.NewPCG(seed, 0)), files: map[string]*modelFile{}}
-				c.localRoot, c.directory = filepath.Join(f.TempDir(), "local"), f.open("", os.O_RDONLY)
-				c.check(os.Mkdir(c.localRoot, 0o755))
-				if workload.hasFiles {
-					c.createFiles()
-				}
-				c.runSteps(workload.operations)
-			})
+			random, step := rand.New(rand.NewPCG(seed, 0)), 0
+			for suffix, isSkipped := "", true; isSkipped; suffix = fmt.Sprint("-from-step-", step) {
+				isSkipped = false
+				f.runInDirectory(fmt.Sprint(workload.name, "-seed-", seed, suffix), func(f fixture) {
+					c := &comparison{fixture: f, random: random, step: step, files: map[string]*modelFile{}}
+					defer func() { step, isSkipped = c.step+1, f.Skipped() }()
+					c.localRoot, c.directory = filepath.Join(f.TempDir(), "local"), f.open("", os.O_RDONLY)
+					c.check(os.Mkdir(c.localRoot, 0o755))
+					if workload.hasFiles {
+						c.createFiles()
+					}
+					c.runSteps(workload.operations)
+				})
+			}
 		}
 	}
 }
@@ -138,13 +145,13 @@ func (c *comparison) createFiles() {
 func (c *comparison) runSteps(operations []string) {
 	c.listener = c.listenForAgents()
 	defer c.stop()
-	for step := range stepCount {
+	for ; c.step < stepCount; c.step++ {
 		if len(c.agents) < 2 {
 			pid, err := startAgent(c.listener.Addr().String(), nil)
 			c.check(err)
 			c.agents = append(c.agents, c.acceptAgent(c.listener, pid))
 		}
-		c.runStep(operations, fmt.Sprintf("<%d>", step))
+		c.runStep(operations, fmt.Sprintf("<%d>", c.step))
 	}
 	for len(c.descriptors) > 0 {
 		c.closeDescriptor(c.descriptors[0], false)
@@ -212,6 +219,11 @@ func (c *comparison) callOnMount(d *descriptor, call systemCall) callResult {
 	call.Root, call.Descriptor = c.root, d.mounted
 	result := c.callAgent(d.agent, call)
 	c.trace = append(c.trace, fmt.Sprintf("%s = %d %d %q", description, result.Errno, result.Number, result.Data))
+	// After two failed requests that can still be applied, a small file has no ETag that is safe from both. Its name
+	// then refuses those bytes for minutes, so the remaining steps run in a new directory.
+	if result.Errno == unix.EIO && c.faultCount >= 2 && c.countLogLines("the ETag of every part layout") > 0 {
+		knownissue.CheckRace(c, false, "a write succeeds once the store has recovered")
+	}
 	return result
 }
 
@@ -221,7 +233,7 @@ func (c *comparison) call(d *descriptor, call systemCall, hasFault bool) (local,
 		fault := pick(c, emulator.Fault{Kind: emulator.FaultError}, emulator.Fault{Kind: emulator.FaultError, Count: 1},
 			emulator.Fault{Kind: emulator.FaultDropRequest}, emulator.Fault{Kind: emulator.FaultLoseResponse, Count: 1})
 		c.addFault(fault.Kind, fault.Count, "PutObject", pick(c, "CopyObject", "DeleteObject"))
-		c.faultKind = fault.Kind
+		c.faultKind, c.faultCount = fault.Kind, c.faultCount+1
 		c.trace = append(c.trace, fmt.Sprintf("fault %s, count %d", fault.Kind, fault.Count))
 		defer c.clearFaults()
 	}

@@ -214,3 +214,13 @@ func TestKnownIssueLateCreationUndoesADelete(t *testing.T) {
 	apply()
 	knownissue.Check(t, f.readStored() == object.ErrNotFound.Code, "an acknowledged delete survives a late request")
 }
+
+// The worker cannot tell these requests from ones that the store will still apply.
+func TestKnownIssueTwoFailedDeletesBlockEqualBytes(t *testing.T) {
+	f := newFixture(t, emulatortest.Start(t))
+	for range 2 {
+		f.check(f.put(""))
+		f.deleteLate()()
+	}
+	knownissue.Check(t, f.put("") == nil, "a write succeeds once the store has recovered")
+}
