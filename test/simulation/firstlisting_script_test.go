@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 func TestScriptInternalListingIsNotTheFirstListing(t *testing.T) {
@@ -193,8 +192,8 @@ func (s *script) addFiles(prefix string, count int) {
 	}
 }
 
-// The view of the parent has only old files after the first page, so it answers the later ones without the store.
-func TestKnownIssueLaterPageAmongOldFilesOmitsANewOne(t *testing.T) {
+// The view of the parent has only old files after the first page, and lacks a new one there.
+func TestScriptLaterPageAmongOldFilesHasANewOne(t *testing.T) {
 	s := newScript(t, 3)
 	s.addFiles("d/old", 2*object.StorePageSize)
 	for _, k := range s.store.keys {
@@ -204,10 +203,6 @@ func TestKnownIssueLaterPageAmongOldFilesOmitsANewOne(t *testing.T) {
 	s.list(newQuery("", ""))
 	s.putDirectly(s.addKey("d/z"))
 	s.wait(time.Millisecond)
-	position := s.readPage(newListingPosition(newQuery("d/", "")))
-	s.expectBranch("first_listing_checked")
-	for position.request.Token != "" {
-		position = s.readPage(position)
-	}
-	knownissue.Check(t, position.lastName == "d/z", "every page of the first listing of a new directory has its new files, also among old ones")
+	s.list(newQuery("d/", ""))
+	s.expectBranch("later_page_checked")
 }

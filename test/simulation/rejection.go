@@ -4,10 +4,11 @@ import (
 	"errors"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/worker/writethrough"
 )
 
-// checkRejection checks a write that fails with err because of its client's condition. That reveals the state of its key as
-// a strict lookup does, so it binds later requests.
+// checkRejection checks a write that fails with err because of a condition or an immutable rule. That reveals the state of its key
+// as a strict lookup does, so it binds later requests.
 func (m *mutation) checkRejection(err error) {
 	var explainsReply func(version) bool
 	switch {
@@ -17,7 +18,7 @@ func (m *mutation) checkRejection(err error) {
 		explainsReply = isAbsent
 	case errors.Is(err, object.ErrPreconditionFailed) && m.Conditions.IfMatch != "":
 		explainsReply = func(v version) bool { return !v.Exists() || !object.MatchETag(m.Conditions.IfMatch, v.ETag) }
-	case errors.Is(err, object.ErrPreconditionFailed):
+	case errors.Is(err, object.ErrPreconditionFailed), object.ToError(err) == writethrough.ErrImmutable: // errors.Is would match any denial
 		explainsReply = func(v version) bool { return v.Exists() }
 	default:
 		return

@@ -74,7 +74,7 @@
 //     request has returned exactly that page, as all of the directory. A page is repeated only with the same delimiter,
 //     only as far as the store has listed it, and only to the end of a view of its own listing. Its other slices are read
 //     like those of a later page. So is a page with a start-after, which is how ListObjects (version 1) continues. A later
-//     page asks the store unless a view has only old files from there on, or is that of a client's listing of the directory.
+//     page asks the store like the first, unless its view is that of a client's listing of the directory.
 //   - R14 Commit marker. Whatever its age, a marker's version is dirty in every view, and no owner or page serves it,
 //     until the home of the marker's directory has confirmed it. For a version that it has not, the home syncs the
 //     directory, and records it once no further write can get that fingerprint. While it has the record, it shares the

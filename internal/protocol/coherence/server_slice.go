@@ -167,12 +167,13 @@ func (vs *viewServer) readCachedSlice(v *view, request *sliceRequest, now clock.
 
 // mayAnswerFirstListing is R13 for directories. A later page may also come from the views of its clients' listings.
 func (v *view) mayAnswerFirstListing(request *sliceRequest) bool {
-	rest := span.New(request.Position, span.OfPrefix(request.Query.Prefix).End)
+	directory := span.OfPrefix(request.Query.Prefix)
+	isOld := func() bool { return v.extent.Covers(directory) && v.snapshot.hasOnlyOldFiles(directory) }
 	if request.Position == request.Query.Prefix {
-		return v.extent.Covers(rest) && v.snapshot.hasOnlyOldFiles(rest) && (v.dirty.Covers(rest) || !v.dirty.Overlaps(rest))
+		return isOld() && (v.dirty.Covers(directory) || !v.dirty.Overlaps(directory))
 	}
 	isOwnListing := v.Prefix == request.Query.Prefix && v.Kind == policy.ListingView && !v.IsInternal
-	return isOwnListing || v.snapshot.hasOnlyOldFiles(rest)
+	return isOwnListing || isOld()
 }
 
 // cutSlice returns the names of s, a snapshot of v, that follow the request's position.
