@@ -6,7 +6,8 @@
 //
 // A seed picks 1 to 50 workers, their zones, weights and clock rates (up to 1% fast or slow), latencies, the store's page
 // size, the store lease, the staleness bound, up to 80 keys, and a mix of stats, reads, listings, syncs, writes through the
-// cache, direct writes and commit markers. One seed in five reads a single dataset, which keeps range sync active. Each
+// cache, direct writes and commit markers. One seed in five reads a single dataset, which keeps range sync active. In
+// half of the seeds, some store reads find a write that is undone before their response arrives. Each
 // seed switches most kinds of fault off and concentrates on the rest:
 //
 //   - Workers: crashes and power losses of one, two, a zone, many or all; restarts at the same or another address; pauses
@@ -20,7 +21,9 @@
 //
 // # Checks
 //
-//   - Promises: each reply is compared with the store's true order of versions, and timed at the worker.
+//   - Promises: each reply is compared with the store's true order of versions, and timed at the worker. Of equal
+//     versions, the oldest allowed explains it, but only a current one explains a strict reply, a rejected write, or an
+//     absence in a first lookup or in any page of a first listing.
 //   - History: the clients record their requests in the checker of `ringcache verify`, which must report nothing.
 //   - Attributes, in 1 run of 4: an owner accepts no store response from before an acknowledged sync or, unless its
 //     attributes are final, from before the staleness bound.
