@@ -14,6 +14,9 @@ const MaxKeyLength = 1024
 // MaxBucketLength is the limit on the length of a bucket name, in bytes.
 const MaxBucketLength = 255
 
+// ErasureLogName is the name of the log of erasures, under a control prefix.
+const ErasureLogName = "erasures.json"
+
 // CopyRecordPrefix starts the names of the records of multipart copies, under a control prefix.
 const CopyRecordPrefix = "multipart-copy-"
 

@@ -64,7 +64,7 @@ func (b *Buffer) Put(admission Admission, onReadable func()) {
 	}
 	b.header.setChunkChecksums(b.block.Data[b.checkedLength:], b.checkedLength)
 	b.header.setHeaderChecksum()
-	b.cache.putInTiers(content{b.header, b.block.Data, b.segment}, admission, onReadable)
+	b.cache.putInTiers(content{b.header, b.block.Data, b.segment, b.block.StartedAt}, admission, onReadable)
 }
 
 // Release is called once, and not before Put has returned.

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -44,9 +45,11 @@ type Cache struct {
 	memory   *tier
 	disks    []*disk
 	// lowestTiers has the tier of each disk, or else the memory tier.
-	lowestTiers []*tier
-	writeQueue  writeQueue
-	loanedBytes atomic.Int64
+	lowestTiers  []*tier
+	writeQueue   writeQueue
+	loanedBytes  atomic.Int64
+	refusals     refusalSet
+	erasureCount atomic.Uint64
 
 	// ctx ends with Close, which then waits for background.
 	ctx        context.Context
@@ -196,10 +199,13 @@ func (c *Cache) Peek(key Key) (version object.Fingerprint, ok bool) {
 // Put offers a copy of block to the memory tier, calls onReadable if it is not nil, and offers the block to the disk
 // tier. It replaces any other version of the block's key.
 func (c *Cache) Put(block *Block, admission Admission, onReadable func()) {
-	c.putInTiers(content{header: c.encodeHeader(block), data: block.Data}, admission, onReadable)
+	c.putInTiers(content{header: c.encodeHeader(block), data: block.Data, startedAt: block.StartedAt}, admission, onReadable)
 }
 
 func (c *Cache) putInTiers(stored content, admission Admission, onReadable func()) {
+	if stored.startedAt == 0 { // The write to the disk can follow much later.
+		stored.startedAt = clock.Now()
+	}
 	if stored.header != nil {
 		c.writeQueue.cancel(stored.header.key().hash())
 		c.putInMemory(stored, admission, c.checkRequestTime(stored.header))

@@ -86,7 +86,7 @@ func (c *Cache) readEntry(d *disk, r *diskRead, key Key, isAccess bool, accept f
 		return Hit{}, false
 	}
 	if isAdmitted && isCurrent {
-		c.putInMemory(content{r.header, r.chunks, adoptable}, admitOrSkip, func() bool {
+		c.putInMemory(content{header: r.header, data: r.chunks, buffer: adoptable}, admitOrSkip, func() bool {
 			current, _ := d.find(hash)
 			return current.hasAttributes && current.hasLocation(e)
 		})

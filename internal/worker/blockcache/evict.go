@@ -9,6 +9,7 @@ import (
 	"iter"
 	"os"
 	"slices"
+	"syscall"
 )
 
 // Evict removes the blocks that match accepts from both tiers, unless they are under a pinned prefix, and erases all their
@@ -18,7 +19,12 @@ func (c *Cache) Evict(ctx context.Context, match func(Key) bool, visit func(Resi
 	return cmp.Or(c.evictUnlessKept(ctx, match, c.isPinned, visit), c.evictFromUnusedDirectories(ctx, match))
 }
 
-// Remove is Evict for pinned blocks too.
+// Erase is Evict for pinned blocks too.
+func (c *Cache) Erase(ctx context.Context, match func(Key) bool) error {
+	return cmp.Or(c.Remove(ctx, match, func(Residence) {}), c.evictFromUnusedDirectories(ctx, match))
+}
+
+// Remove is Erase without the unused directories.
 func (c *Cache) Remove(ctx context.Context, match func(Key) bool, visit func(Residence)) error {
 	return c.evictUnlessKept(ctx, match, func(Key) bool { return false }, visit)
 }
@@ -36,7 +42,9 @@ func (c *Cache) evictUnlessKept(ctx context.Context, match, isKept func(Key) boo
 			}
 		})
 		if err == nil {
-			err = d.runStep(func() error { return removeStrayFiles(d.directory, d.listSegmentNumbers) })
+			err = d.runStep(func() error {
+				return cmp.Or(removeStrayFiles(d.directory, d.listSegmentNumbers), syncFile(d.directory))
+			})
 		}
 		if err != nil && ctx.Err() == nil {
 			c.reportDiskError(d, err)
@@ -142,13 +150,24 @@ func eraseSegmentFiles(name string, length int, records []listedRecord, isIndexD
 			gapStart = paddedEnd
 		}
 	}
-	if err := eraseRange(file, gapStart, length); err != nil || (!hasDeadRecords && !isIndexDamaged) {
+	if err := cmp.Or(eraseRange(file, gapStart, length), file.Sync()); err != nil || (!hasDeadRecords && !isIndexDamaged) {
 		return err
 	}
-	if err := os.WriteFile(name+rewriteSuffix, index, 0o600); err != nil {
+	if err := cmp.Or(os.WriteFile(name+rewriteSuffix, index, 0o600), syncFile(name+rewriteSuffix)); err != nil {
 		return err
 	}
 	return os.Rename(name+rewriteSuffix, name+indexSuffix)
+}
+
+// syncFile keeps a power loss from undoing the changes of a file or a directory. An absent one has none.
+func syncFile(name string) error {
+	file, err := os.Open(name)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return cmp.Or(file.Sync(), file.Close())
 }
 
 // eraseRange makes the bytes from start to end read as zeros, and frees them if the file system can.

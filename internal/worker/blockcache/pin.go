@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -80,6 +81,10 @@ func (c *Cache) reservePin(t *tier, key Key, size int) bool {
 
 // putAndPin stores a record in t. If the rules change meanwhile, their walk can miss the record, so it is updated here.
 func (c *Cache) putAndPin(t *tier, stored content, admission Admission, check attributeCheck) error {
+	if !c.refusals.tryStartPut(stored) {
+		return errNoSpace
+	}
+	defer c.refusals.endPut(stored)
 	key, prefixes, isHeld := stored.header.key(), c.pinnedPrefixes.Load(), c.isHeld.Load()
 	rules, isPinned := t.getPlan().ruleSet, c.reservePin(t, key, stored.getSize())
 	if isPinned {
@@ -170,7 +175,7 @@ func (c *Cache) Retain(key Key, version object.Fingerprint) bool {
 func (c *Cache) getContent(hit Hit) (content, attributeCheck) {
 	header := hit.header[:hit.header.headerSize()]
 	isRecent := c.checkRequestTime(header)
-	return content{header: header, data: hit.Data}, func() bool { return hit.hasAttributes && isRecent() }
+	return content{header: header, data: hit.Data, startedAt: clock.Now()}, func() bool { return hit.hasAttributes && isRecent() }
 }
 
 // CheckResident reports whether the lowest tier has admitted a block, and whether the block is under a pinned prefix

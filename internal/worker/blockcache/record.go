@@ -83,7 +83,9 @@ type Block struct {
 	// RequestedAt is the start of the store request that returned the attributes, or 0 if they are not to be cached.
 	// It means nothing to another worker, which therefore gets none.
 	RequestedAt clock.Time `cbor:"-"`
-	Data        []byte
+	// StartedAt is the start of the transfer that has brought the block. 0 stands for the time at which it is offered.
+	StartedAt clock.Time `cbor:"-"`
+	Data      []byte
 }
 
 func appendContentID(buffer []byte, version object.Fingerprint) []byte {
@@ -146,6 +148,8 @@ type content struct {
 	data   []byte
 	// buffer, if not nil, is a segment of the arena that starts with header and data, followed by zeros up to ioAlignment.
 	buffer *segment
+	// startedAt is that of the Block.
+	startedAt clock.Time
 }
 
 func (c content) getSize() int { return len(c.header) + len(c.data) }

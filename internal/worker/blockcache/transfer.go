@@ -44,6 +44,6 @@ func (c *Cache) Import(block *Block, isHot bool) {
 	} else if header := c.encodeHeader(block); header != nil {
 		c.writeQueue.cancel(block.hash())
 		c.memory.updateEntry(block.hash(), func(*entry) bool { return false }) // Peek must not find an older version
-		c.putOnDiskInOrder(content{header: header, data: block.Data}, AdmitByPolicy, c.checkRequestTime(header))
+		c.putOnDiskInOrder(content{header: header, data: block.Data, startedAt: block.StartedAt}, AdmitByPolicy, c.checkRequestTime(header))
 	}
 }

@@ -51,7 +51,7 @@ func (c *Cache) evictFromUnusedDirectory(ctx context.Context, directory string, 
 		}
 		firstErr = cmp.Or(firstErr, err)
 	}
-	return firstErr
+	return cmp.Or(firstErr, c.runInUnusedDirectory(ctx, directory, func() error { return syncFile(directory) }))
 }
 
 // runInUnusedDirectory runs the steps of one directory in turn. It leaves one that hangs running.

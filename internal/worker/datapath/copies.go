@@ -18,6 +18,9 @@ const maxConcurrentCopies = 4
 type BlockCopy = blockcache.Block
 
 func (s *Service) sendBlock(ctx context.Context, member ring.Member, block *blockcache.Block) bool {
+	if s.cache.IsRefused(block) {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	err := s.cluster.SendBlock(ctx, member, *block)
@@ -90,7 +93,7 @@ func (s *Service) copyFromBlockOwner(ctx context.Context, blockOwner ring.Member
 	}
 	block := blockcache.Block{
 		Key:  blockcache.Key{Path: request.Path, Index: f.key.blockIndex},
-		Info: object.Info{Fingerprint: request.Version}, Data: f.data,
+		Info: object.Info{Fingerprint: request.Version}, Data: f.data, StartedAt: f.createdAt,
 	}
 	s.putBlock(&block, blockcache.AdmitByPolicy, func() { close(f.done) })
 }

@@ -146,7 +146,7 @@ func (s *Service) getFinalAttributes(path object.Path, hit blockcache.Hit, versi
 
 // newBlock returns a block of the version of observed, with the attributes if they are final and key is looked up for them.
 func (s *Service) newBlock(observed *response, key blockcache.Key, data []byte) *blockcache.Block {
-	block := &blockcache.Block{Key: key, Info: observed.info, Data: data}
+	block := &blockcache.Block{Key: key, Info: observed.info, Data: data, StartedAt: observed.timing.StartedAt}
 	if key.Index <= 0 && observed.isFinal {
 		block.RequestedAt = observed.timing.StartedAt
 	}

@@ -135,7 +135,7 @@ func (s *Service) copyFromZone(
 		return err
 	}
 	defer s.zoneCopyMemory.Release(request.Length)
-	block := &blockcache.Block{Key: blockcache.Key{Path: f.key.path, Index: f.key.blockIndex}, Info: object.Info{Fingerprint: request.Version}}
+	block := &blockcache.Block{Key: blockcache.Key{Path: f.key.path, Index: f.key.blockIndex}, Info: object.Info{Fingerprint: request.Version}, StartedAt: f.createdAt}
 	buffer := s.cache.NewBuffer(block, int(request.Length))
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()

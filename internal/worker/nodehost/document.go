@@ -33,7 +33,7 @@ const (
 
 // IsControlObjectName reports whether workers keep an object of that name under the control prefix. Other clusters deny it to their clients.
 func IsControlObjectName(name string) bool {
-	return slices.Contains([]string{DocumentName, PeerSecretName, OutageLeaseName, prefixpolicy.ObjectName}, name) ||
+	return slices.Contains([]string{DocumentName, PeerSecretName, OutageLeaseName, prefixpolicy.ObjectName, object.ErasureLogName}, name) ||
 		strings.HasPrefix(name, joinTokenPrefix) || strings.HasPrefix(name, object.CopyRecordPrefix)
 }
 

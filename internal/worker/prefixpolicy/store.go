@@ -49,6 +49,9 @@ func NewStore(objects ControlObjects) *Store {
 	return s
 }
 
+// GetObjects returns the argument of NewStore.
+func (s *Store) GetObjects() ControlObjects { return s.objects }
+
 // GetLatest returns the Document that was last read or written. The caller must not modify it.
 func (s *Store) GetLatest() Document { return s.latest.Load().Document }
 
@@ -78,7 +81,7 @@ func (s *Store) runWithRetries(ctx context.Context, run func(context.Context) er
 	defer s.requestSlot.Release(1)
 	for attempt := 1; ; attempt++ {
 		err := run(ctx)
-		if err == nil || (!isTransient(err) && ctx.Err() == nil) {
+		if err == nil || (!IsTransient(err) && ctx.Err() == nil) {
 			return err
 		}
 		if attempt == maxAttempts || store.WaitBeforeRetry(ctx, attempt) != nil {
@@ -91,7 +94,8 @@ func newAccessError(cause error) error {
 	return object.ErrUnavailable.Withf("access %s under the control prefix: %v", ObjectName, cause)
 }
 
-func isTransient(err error) bool {
+// IsTransient reports whether err, of a call of ControlObjects, is a lost race or a failure of the store.
+func IsTransient(err error) bool {
 	failure, isStoreError := errors.AsType[*object.Error](err)
 	if !isStoreError {
 		return false

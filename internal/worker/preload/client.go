@@ -92,33 +92,27 @@ func splitSelection(selection Selection) (parts []Selection) {
 	return parts
 }
 
-func sumOverWorkers(ctx context.Context, workers *router.Router, name string, selection Selection) (total Usage, err error) {
-	for _, part := range splitSelection(selection) {
-		var results []usageResult
-		err := callWithRetries(ctx, workers, func(members []ring.Member) error {
-			results = make([]usageResult, len(members))
-			return callMembers(ctx, members, func(ctx context.Context, index int, address string) (err error) {
-				results[index], err = native.CallMethod[usageResult](ctx, workers.GetRemote(address), name, part)
-				return err
-			})
-		})
-		if err != nil {
-			return total, err
-		}
-		total.add(sumResults(results))
-	}
-	return total, nil
-}
-
 // GetUsage returns what the cluster caches under prefix, for the zone of workers. It needs read access, and makes no store request.
 func GetUsage(ctx context.Context, workers *router.Router, prefix object.Path) (Usage, error) {
-	return sumOverWorkers(ctx, workers, usageCall, Selection{Prefixes: []object.Path{prefix}, Zone: workers.Zone()})
+	results, err := collectUsage(ctx, workers, usageCall, func(current *ring.Ring) ([]ring.Member, any) {
+		return current.Members, Selection{Prefixes: []object.Path{prefix}, Zone: workers.Zone()}
+	})
+	return sumResults(results), err
 }
 
-// Evict removes selection from every worker's cache, and needs write access. It returns what was cached, of which
-// Usage.PinnedBytes still are.
-func Evict(ctx context.Context, workers *router.Router, selection Selection) (Usage, error) {
-	return sumOverWorkers(ctx, workers, evictCall, selection)
+// collectUsage makes the call name to the members, and with the request, that plan returns for the current ring.
+func collectUsage(
+	ctx context.Context, workers *router.Router, name string, plan func(*ring.Ring) ([]ring.Member, any),
+) (results []usageResult, err error) {
+	err = callWithRetries(ctx, workers, func([]ring.Member) error {
+		members, request := plan(workers.Ring())
+		results = make([]usageResult, len(members))
+		return callMembers(ctx, members, func(ctx context.Context, index int, address string) (err error) {
+			results[index], err = native.CallMethod[usageResult](ctx, workers.GetRemote(address), name, request)
+			return err
+		})
+	})
+	return results, err
 }
 
 func callAnyWorker[Response any](

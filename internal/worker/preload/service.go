@@ -36,6 +36,8 @@ type Service struct {
 	pins    *Pins
 	shares  ShareSource
 
+	erasures erasureState
+
 	getDiskStallTime func() time.Duration
 
 	loadSlots *semaphore.Weighted
@@ -52,7 +54,8 @@ type Service struct {
 	background sync.WaitGroup
 }
 
-// StartService adds the calls to server, before Serve, and starts polling the pins. cache has those of pins.
+// StartService adds the calls to server, before Serve, applies the erasures that cache has missed, and starts polling the pins.
+// cache has those of pins.
 func StartService(
 	server *native.Server, reads *datapath.Service, cache *blockcache.Cache, workers *router.Router, pins *Pins, shares ShareSource,
 ) *Service {
@@ -71,6 +74,9 @@ func StartService(
 	s.registerFreshnessCalls(server)
 	var ctx context.Context
 	ctx, s.cancel = context.WithCancel(context.Background())
+	s.erasures.objects, s.erasures.pending = pins.policy.GetObjects(), map[string]*pendingErasure{}
+	s.pollErasureLog(ctx)
+	s.background.Go(func() { s.pollErasureLogPeriodically(ctx) })
 	s.background.Go(func() { s.pollPinsPeriodically(ctx) })
 	s.background.Go(func() { s.freePinnedSpacePeriodically(ctx) })
 	s.background.Go(func() { s.followRingPeriodically(ctx) })

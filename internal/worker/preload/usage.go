@@ -179,13 +179,3 @@ func (s *Service) measureBlock(block blockcache.Residence, hasZone, isOtherZone 
 func (s *Service) serveUsage(ctx context.Context, caller *auth.Key, selection Selection) (usageResult, error) {
 	return s.sumUsage(ctx, caller, auth.Read, selection, s.cache.Walk)
 }
-
-func (s *Service) serveEvict(ctx context.Context, caller *auth.Key, selection Selection) (usageResult, error) {
-	return s.sumUsage(ctx, caller, auth.Write, selection, func(
-		ctx context.Context, match func(blockcache.Key) bool, visit func(blockcache.Residence),
-	) error {
-		s.reads.EraseStagedBytes(ctx, match)
-		_, _ = s.removeDeletedBlocks(ctx, s.selectPinned(selection)) // After a failure, they are reported as pinned.
-		return s.cache.Evict(ctx, match, visit)
-	})
-}

@@ -92,5 +92,6 @@ func (s *Service) importBlock(moved *movedBlock, askedAt clock.Time, isHot bool)
 	case s.owner.CanImportAttributes(moved.Path, *moved.Handover, askedAt, s.dataPath.GetSyncEndTime(moved.Path)):
 		moved.RequestedAt = askedAt // So a sync that starts after the check ends them too.
 	}
+	moved.StartedAt = askedAt
 	s.Cache.Import(&moved.Block, isHot)
 }

@@ -31,6 +31,8 @@ type offer struct {
 type pullRequest struct {
 	Blocks    []blockRequest
 	Recipient ring.Incarnation
+	// ErasureCount is the number of erasures that the recipient has applied.
+	ErasureCount uint64
 }
 
 // blockRequest asks a transfer source for a block, of which the caller has the version Cached, or none.
@@ -147,7 +149,8 @@ func (s *Service) pullBatch(ctx context.Context, batch *offer, timeout time.Dura
 		requests[index].Key = key
 		requests[index].Cached, _ = s.Cache.Peek(key)
 	}
-	pull, askedAt := pullRequest{Blocks: requests}, clock.Now()
+	askedAt := clock.Now() // An erasure that ErasureCount lacks ends later, and so refuses the blocks.
+	pull := pullRequest{Blocks: requests, ErasureCount: s.Cache.GetErasureCount()}
 	if s.owner != nil {
 		pull.Recipient = s.owner.GetIncarnation()
 	}

@@ -219,6 +219,9 @@ func (p *pass) sendOffer(ctx context.Context, r *recipient, batch offer) {
 
 // servePull returns the cached blocks and attributes that improve on what the caller has.
 func (s *Service) servePull(ctx context.Context, _ *auth.Key, pull pullRequest) (blocks []movedBlock, _ error) {
+	if s.Cache.GetErasureCount() < pull.ErasureCount { // Any block can be one that it has yet to erase.
+		return nil, nil
+	}
 	if err := s.exportSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}

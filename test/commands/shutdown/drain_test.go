@@ -2,14 +2,12 @@ package shutdown
 
 import (
 	"context"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
@@ -49,7 +47,7 @@ func TestIdleClientFindsTheRingThroughADrainedWorker(t *testing.T) {
 	clustertest.RequireNoError(t, idle.SyncPath(ctx, "sample/file", true))
 }
 
-func TestKnownIssueEvictMissesWorkerOutsideRing(t *testing.T) {
+func TestEvictedBlocksDoNotReturnWithAStoppedWorker(t *testing.T) {
 	t.Parallel()
 	const prefix = "s3://sample/d/"
 	cluster := clustertest.Start(t, localcluster.Options{
@@ -60,6 +58,5 @@ func TestKnownIssueEvictMissesWorkerOutsideRing(t *testing.T) {
 	clustertest.RequireNoError(t, absent.Stop(t.Context()))
 	clustertest.RunCommand(t, cluster, "evict", prefix)
 	clustertest.RequireNoError(t, absent.Restart(t.Context()))
-	isEvicted := strings.Contains(clustertest.RunCommand(t, cluster, "status", prefix), ": 0 objects")
-	knownissue.Check(t, isEvicted, "evicted blocks do not return with a worker that was outside the ring")
+	clustertest.RequireContains(t, clustertest.RunCommand(t, cluster, "status", prefix), ": 0 objects")
 }
