@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"net/url"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -150,12 +149,7 @@ func (l decodingUploadLister) ListMultipartUploads(
 	for _, row := range page.Uploads {
 		keys = append(keys, row.Key)
 	}
-	for _, key := range keys {
-		if key != nil && err == nil {
-			*key, err = url.QueryUnescape(*key)
-		}
-	}
-	return page, err
+	return page, unescapeKeys(keys)
 }
 
 // ListParts implements object.Catalog. Like CreateUpload, it reports the upload's checksum algorithm to a WriteReport of ctx.

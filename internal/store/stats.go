@@ -36,6 +36,7 @@ const (
 	operationGetRetention
 	operationGetLegalHold
 	operationGetAttributes
+	operationListVersions
 )
 
 var operationNames = [...]string{
@@ -43,7 +44,7 @@ var operationNames = [...]string{
 	"UploadPart", "UploadPartCopy", "CompleteMultipartUpload", "AbortMultipartUpload", "ListMultipartUploads",
 	"ListParts", "ListBuckets", "HeadBucket", "CreateBucket", "DeleteBucket", "GetObjectTagging",
 	"ListObjectAnnotations", "GetBucketVersioning", "GetObjectLockConfiguration", "GetObjectRetention", "GetObjectLegalHold",
-	"GetObjectAttributes",
+	"GetObjectAttributes", "ListObjectVersions",
 }
 
 // getKind returns the kind of the operation, if its body is small. Operations of unpredictable duration are transfers.

@@ -38,26 +38,13 @@ func (t *Trash) purgePage(ctx context.Context, caller *auth.Key, request native.
 		deletes.Go(func() error { return t.removeCopy(ctx, stored, causePurged) })
 	})
 	if err = errors.Join(err, deletes.Wait()); err == nil && page.Next == nil {
-		err = t.purgeUploads(ctx, caller, request)
+		err = t.purgeRemains(ctx, caller, request)
 	}
 	if len(page.Entries) > 0 {
 		t.config.Logger.Info("purged copies from the trash",
 			"prefix", "s3://"+string(request.Prefix), "count", len(page.Entries), "key_id", caller.ID, "error", err)
 	}
 	return page, err
-}
-
-// purgeUploads aborts the unfinished copies that request selects. One in progress fails, and so does its mutation.
-func (t *Trash) purgeUploads(ctx context.Context, caller *auth.Key, request native.TrashPageRequest) (err error) {
-	for _, location := range t.listLocations(request.Prefix.Bucket()) {
-		if s := getShard(location, request.ShardIndex); s.canEmbed(request.Prefix) {
-			err = errors.Join(err, t.abortUploads(ctx, object.Path(s)+request.Prefix, func(upload object.PendingUpload) bool {
-				stored, ok := s.parseName(upload.Path, object.Fingerprint{})
-				return ok && isSelected(caller, &request, s.getEmbeddedPath(stored))
-			}))
-		}
-	}
-	return err
 }
 
 // validateBucket keeps a name that a client has chosen inside its shard.

@@ -202,3 +202,21 @@ func TestPurgeAbortsTheUploadsOfItsPrefix(t *testing.T) {
 		t.Errorf("purge returned %v and left %v, expected only the other upload", err, uploads)
 	}
 }
+
+func TestPurgeRemovesRecordsWithoutCopies(t *testing.T) {
+	f := newFixture(t)
+	const erased, kept = testBucket + "users/42//alice", testBucket + "users/43//bob"
+	for _, path := range []object.Path{erased, kept} {
+		directory, _ := getShard(testControl, native.GetTrashShard(path)).getDirectory(path)
+		name := directory + object.Path(copyID{expiry: 1, reason: "deleted", nonce: newNonce()}.String())
+		_, err := f.server.Store.CreateUpload(t.Context(), name, object.PutOptions{})
+		f.check(errors.Join(err, f.putText(t.Context(), name+recordSuffix, string(path))))
+	}
+	_, err := f.readAllPages(f.purgePage, administrator, testBucket+"users/42/")
+	f.check(err)
+	uploads, _ := f.server.Store.ListUploads(t.Context(), testControl)
+	page, _ := f.server.Store.List(t.Context(), object.ListRequest{Prefix: testControl, MaxKeys: 10})
+	if len(uploads) != 1 || page.Count != 1 || f.readStored(uploads[0].Path+recordSuffix) != string(kept) {
+		t.Errorf("the trash has %d objects and the uploads %v, expected only those of %s", page.Count, uploads, kept)
+	}
+}

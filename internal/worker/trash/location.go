@@ -43,6 +43,7 @@ func (t *Trash) probeLocation(ctx context.Context, location object.Path) error {
 		return addDiagnosis("a DELETE failed, as under Object Lock, so copies will not expire", err)
 	}
 	if headErr == nil && details.IsVersioned() {
+		t.versionedBuckets.Store(location.Bucket(), true)
 		return errors.New("its bucket has versioning or Object Lock, so expiry and purge erase nothing " +
 			"until a lifecycle rule deletes the noncurrent versions")
 	}

@@ -62,7 +62,9 @@ type trashState struct {
 	controlLimiter *rate.Limiter
 	// reachedBuckets has the buckets of the locations whose regions the store client has learned.
 	reachedBuckets sync.Map
-	metrics        metrics
+	// versionedBuckets has those in which the probe of a location has found versioning.
+	versionedBuckets sync.Map
+	metrics          metrics
 	// These are constant, except in tests. An object above minPartSize is copied in parts.
 	maxWait     time.Duration
 	minPartSize int64
