@@ -284,6 +284,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 	guarded.Register(w.nativeServer)
 	w.mover.Connect(w.runtime, w.reads)
 	w.mover.Register(w.nativeServer)
+	pins.WaitForWrites = writer.WaitForWrites
 	pins.Connect(w.runtime)
 	preloader := preload.StartService(w.nativeServer, w.reads, w.cache, w.router, pins, w.mover)
 	w.closers = append(w.closers, preloader.Close)

@@ -1,43 +1,42 @@
 package e2e
 
 import (
-	"strings"
+	"fmt"
 	"testing"
+	"time"
 
-	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
-// An S3 client that has lost a response sends its request again.
-func TestRepeatedWriteOfAnImmutableFileSucceeds(t *testing.T) {
+// The files have several owners, so the worker that sets the rule waits for its own requests and for its peers'.
+func TestImmutableRuleWaitsForSentOverwrites(t *testing.T) {
 	f := startPolicyFixture(t)
-	f.run("policy", "set", f.formatURL("data/"), "--immutable")
-	put := func(key, content string, attributes object.Attributes) error {
-		body := object.Body{Reader: strings.NewReader(content), Size: int64(len(content))}
-		_, err := f.cached.Backend.Put(t.Context(), f.cached.Path(key), body, object.PutOptions{Attributes: attributes})
-		return err
+	const fileCount = 12
+	c, control := clustertest.Dial(t, f.cluster), emulator.NewClient(f.cluster.StoreEndpoint, f.cluster.AccessKeyID, f.cluster.Secret)
+	for index := range fileCount {
+		f.cached.Put(fmt.Sprint("release/", index), "old")
 	}
-	copyFile := func(sourceKey string) error {
-		_, err := f.cached.Backend.Copy(t.Context(), f.cached.Path("data/copy"), object.CopySource{Path: f.cached.Path(sourceKey)}, object.CopyOptions{})
-		return err
+	id, err := control.AddFault(t.Context(), emulator.Fault{
+		Kind: emulator.FaultHoldRequest, Operations: []string{"PutObject"}, Prefix: f.direct.Path("release/"), Delay: 4 * time.Second,
+	})
+	clustertest.RequireNoError(t, err)
+	results := make(chan error, fileCount)
+	for index := range fileCount {
+		go func() {
+			_, err := c.Put(t.Context(), f.direct.Path(fmt.Sprint("release/", index)), []byte("newer"), client.PutOptions{})
+			results <- err
+		}()
 	}
-	large, upload := strings.Repeat("x", 3<<20), f.cached.UploadParts("data/parts", "parts")
-	for range 2 {
-		clustertest.RequireNoError(t, put("data/small", "small", "x-amz-meta-a: 1\r\n"))
-		clustertest.RequireNoError(t, put("data/large", large, ""))
-		clustertest.RequireNoError(t, copyFile("data/small"))
-		_, err := f.cached.TryComplete(upload, object.WriteConditions{})
-		clustertest.RequireNoError(t, err)
+	clustertest.RequireNoError(t, control.WaitForFault(t.Context(), id, fileCount))
+	f.run("policy", "set", f.formatURL("release/"), "--immutable")
+	for index := range fileCount {
+		if size := f.direct.Head(fmt.Sprint("release/", index)).Size; size != int64(len("newer")) {
+			t.Errorf("file %d has %d bytes after the rule, expected the overwrite that was sent before it", index, size)
+		}
 	}
-
-	f.cached.ExpectError("other bytes", put("data/large", large[1:]+"y", ""), object.ErrAccessDenied)
-	f.cached.ExpectError("other attributes", put("data/small", "small", "x-amz-meta-a: 2\r\n"), object.ErrAccessDenied)
-	f.cached.ExpectError("another source", copyFile("data/large"), object.ErrAccessDenied)
-	_, err := f.cached.TryComplete(f.cached.UploadParts("data/parts", "parts"), object.WriteConditions{})
-	f.cached.ExpectError("another upload", err, object.ErrAccessDenied)
-	_, err = f.cached.TryPut("data/large", large, object.WriteConditions{IfNoneMatch: "*"})
-	f.cached.ExpectError("a creation", err, object.ErrPreconditionFailed)
-	if copies := f.run("trash", "ls", f.formatURL("data/")); copies != "" {
-		t.Errorf("the trash has %q, expected no copy", copies)
+	for range fileCount {
+		clustertest.RequireNoError(t, <-results)
 	}
 }

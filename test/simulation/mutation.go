@@ -39,7 +39,7 @@ func (s *simulation) newMutation(
 	m := &mutation{s: s, k: k, content: content, abandonedAt: abandonedAt}
 	m.Machine = writethrough.Machine{Kind: writethrough.KindPut, Conditions: conditions, PrefersHead: s.drawChance(0.2)}
 	if len(s.clients) > 0 { // A script chooses these itself.
-		m.HasTrash, m.RetainsConcurrentVersions = s.drawChance(0.8), s.drawChance(0.2)
+		m.HasTrash = s.drawChance(0.8)
 	}
 	return m.toOperation()
 }
@@ -56,7 +56,7 @@ func describeForMachine(content object.ETag) writethrough.Version {
 func (m *mutation) toOperation() operation {
 	name, path := "put", m.k.path
 	if m.content.IsZero() {
-		m.Kind, m.RetainsConcurrentVersions, name = writethrough.KindDelete, true, "delete"
+		m.Kind, name = writethrough.KindDelete, "delete"
 	}
 	return operation{name: name, path: path, hash: path.Hash(), serve: func(p *process, reply func(error, func(time.Duration))) {
 		m.process, m.reply, m.startedAt = p, reply, m.s.now
@@ -123,8 +123,7 @@ func (m *mutation) copyToTrash(content object.ETag) {
 // checkRetained runs when m destroys the latest version.
 func (m *mutation) checkRetained() {
 	destroyed := m.k.versions[len(m.k.versions)-1]
-	isConcurrent := destroyed.writtenAt >= m.startedAt && !m.RetainsConcurrentVersions
-	if m.HasTrash && needsCopy(destroyed.ETag) && !isConcurrent && !slices.Contains(m.copies, destroyed.ETag) {
+	if m.HasTrash && needsCopy(destroyed.ETag) && !slices.Contains(m.copies, destroyed.ETag) {
 		m.s.failf("trash: a write of %q destroys a version without a copy%s", m.k.key, m.k.describe())
 	}
 }

@@ -80,7 +80,7 @@ func TestScriptFailedCopyDestroysNothing(t *testing.T) {
 	}
 }
 
-func TestScriptOnlyDeleteCopiesVersionWrittenDuringItsCopy(t *testing.T) {
+func TestScriptWriteCopiesVersionWrittenDuringItsCopy(t *testing.T) {
 	s := newScript(t, 3)
 	for name, content := range map[string]object.ETag{"deleted": {}, "overwritten": s.store.newETag()} {
 		k := s.addKey(name)
@@ -89,9 +89,7 @@ func TestScriptOnlyDeleteCopiesVersionWrittenDuringItsCopy(t *testing.T) {
 		release := s.holdFirst(matchResponse(storeMutation))
 		m, write := s.startWriteWithTrash(k, content, object.WriteConditions{})
 		s.expectWaiting(write, time.Second)
-		if concurrent := s.putForTrash(k, false); content.IsZero() {
-			expected = append(expected, concurrent)
-		}
+		expected = append(expected, s.putForTrash(k, false))
 		release()
 		s.finish(write)
 		s.expectCopies(m, expected...)

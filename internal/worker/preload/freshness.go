@@ -109,7 +109,26 @@ func (s *Service) serveSetFreshness(ctx context.Context, caller *auth.Key, reque
 	if err == nil {
 		err = s.pins.protocol.ApplyPolicy(ctx, s.pins.policy.GetLatest().GetFreshness()) // S14
 	}
+	// The removal of a rule can put its prefix under an immutable one too.
+	if rule := s.pins.protocol.GetPolicy().FindRule(request.Prefix); err == nil && rule != nil && rule.IsImmutable {
+		err = s.waitForWrites(ctx, request.Prefix)
+	}
 	return struct{}{}, err
+}
+
+// waitForWrites returns once the members' overwrites and deletes under prefix that have missed its rule have ended.
+func (s *Service) waitForWrites(ctx context.Context, prefix object.Path) error {
+	if err := callMembers(ctx, s.workers.Ring().Members, func(ctx context.Context, _ int, address string) error {
+		remote := s.workers.GetRemote(address)
+		if remote == nil {
+			return s.pins.WaitForWrites(ctx, prefix)
+		}
+		_, err := native.CallMethod[struct{}](ctx, remote, native.WaitForWritesCall, prefix)
+		return err
+	}); err != nil {
+		return toObjectError(err)
+	}
+	return nil
 }
 
 func (s *Service) serveListFreshness(ctx context.Context, caller *auth.Key, readsStore bool) (_ []freshness.Rule, err error) {
@@ -127,7 +146,7 @@ func (s *Service) registerFreshnessCalls(server *native.Server) {
 }
 
 // SetFreshness gives prefix the rule, or removes its rule if that is nil. It returns once no worker can answer under the
-// earlier rules, and needs write access to every bucket.
+// earlier rules or still waits for a write that an immutable rule forbids. It needs write access to every bucket.
 func SetFreshness(ctx context.Context, workers *router.Router, prefix object.Path, rule *freshness.Rule) error {
 	_, err := callAnyWorker[struct{}](ctx, workers, setFreshnessCall, freshnessRequest{prefix, rule})
 	return err

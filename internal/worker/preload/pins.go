@@ -26,6 +26,8 @@ type Pins struct {
 	// protocol is nil until Connect.
 	protocol Protocol
 	markers  *object.Markers
+	// WaitForWrites is this worker's handler of native.WaitForWritesCall. It must be set before StartService.
+	WaitForWrites func(ctx context.Context, prefix object.Path) error
 }
 
 // LoadPins imports the file at importPath, if there is one, and reads the policy. It logs a failure, which the polls of the

@@ -71,16 +71,21 @@ func TestEveryMutationRetainsADirectWrite(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, reason := newFixture(t), strings.Fields(name)[0]
-			f.check(f.put(testPath, "served", object.RetainDefault))
-			f.cacheStoredVersion(testPath)
-			f.check(mutate(f, f.putDirectly(testPath, "missed")))
-			if f.cached = nil; f.readStored(testPath) == "missed" {
-				t.Error("the mutation was not applied")
-			}
-			f.expectCopies(reason + ":missed")
-			if count := f.getMetric("copies_total", reason); count != 1 || !strings.Contains(f.log.String(), "path=s3://test/dir/key reason="+reason) {
-				t.Errorf("the metric is %v, expected 1 and a line in the log %q", count, f.log.String())
+			t.Parallel()
+			for _, reason := range []string{strings.Fields(name)[0], "missed"} {
+				f := newWorker(t, emulatortest.Start(t), Config{})
+				f.check(f.put(testPath, "served", object.RetainDefault))
+				if reason == "missed" {
+					f.cacheStoredVersion(testPath)
+				}
+				f.check(mutate(f, f.putDirectly(testPath, "missed")))
+				if f.cached = nil; f.readStored(testPath) == "missed" {
+					t.Error("the mutation was not applied")
+				}
+				f.expectCopies(reason + ":missed")
+				if count := f.getMetric("copies_total", reason); count != 1 || !strings.Contains(f.log.String(), "path=s3://test/dir/key reason="+reason) {
+					t.Errorf("the metric is %v, expected 1 and a line in the log %q", count, f.log.String())
+				}
 			}
 		})
 	}
@@ -198,13 +203,13 @@ func TestUnconditionalCopyOfANewVersionIsRepeated(t *testing.T) {
 	f.expectCopies("deleted:first")
 }
 
-func TestValidEntryOfAnExemptVersionSavesTheHead(t *testing.T) {
+func TestOverwriteOfAnExemptVersionTakesOneHead(t *testing.T) {
 	f := newFixture(t)
 	f.check(f.put(testPath, "a", object.RetainDefault))
 	f.cacheStoredVersion(testPath)
 	f.check(f.put(testPath, "b", object.RetainDefault))
-	if stats := f.getStats(); stats.SumRequests() != 2 || len(stats.TrashRequests) > 0 {
-		t.Errorf("the requests are %v and %v, expected two PUTs", stats.Requests, stats.TrashRequests)
+	if stats := f.getStats(); stats.SumRequests() != 3 || len(stats.TrashRequests) > 0 {
+		t.Errorf("the requests are %v and %v, expected two PUTs and a HEAD", stats.Requests, stats.TrashRequests)
 	}
 }
 

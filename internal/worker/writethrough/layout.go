@@ -76,7 +76,7 @@ func (w *Writer) copyOntoItself(
 			return etag, false, err
 		}
 		etag, err = retryThrottled(ctx, func() (etag object.ETag, err error) {
-			etag, isAtRisk, err = w.sendRequest(ctx, &storeRequest{path: m.path, ifMatch: conditions.IfMatch}, send)
+			etag, isAtRisk, err = w.sendRequest(ctx, &storeRequest{path: m.path, ifMatch: conditions.IfMatch, isAdmitted: true}, send)
 			return etag, err
 		})
 		return etag, isAtRisk, err

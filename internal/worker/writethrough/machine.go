@@ -47,7 +47,7 @@ type Action struct {
 	Err       error
 }
 
-// Version is what a guess or a HEAD says about the version that a mutation would destroy.
+// Version is what a HEAD says about the version that a mutation would destroy. A guess has only the ETag.
 type Version struct {
 	// ETag is zero for an absent or unknown path.
 	ETag object.ETag
@@ -73,8 +73,8 @@ var ErrImmutable = object.ErrAccessDenied.Withf("the file exists and is under an
 // it cannot overwrite a write that started after the client gave up, unless that has the same ETag. See layout.go.
 // A mutation is resent only after a response that proves it was not applied.
 //
-// With a trash, the order is HEAD, copy, and the mutation under the copied ETag. So a copy that fails destroys nothing,
-// and the mutation cannot destroy another version than the one that was judged.
+// With a trash, every attempt that replaces a version follows its own HEAD, which has found that version exempt or copied.
+// The store compares only the ETag, so neither a guess nor an earlier HEAD shows that the attributes are unchanged.
 type Machine struct {
 	Kind Kind
 	// Conditions are the client's. The store evaluates them.
@@ -89,13 +89,11 @@ type Machine struct {
 	PrefersHead bool
 	// HasTrash says that a version with NeedsCopy is copied before it is destroyed.
 	HasTrash bool
-	// RetainsConcurrentVersions extends that to the versions after the one that the first HEAD finds. They are concurrent
-	// with the mutation, and copying each could starve it.
-	RetainsConcurrentVersions bool
 
-	// firstFound and latestFound are the results of the first and the latest HEAD, and copied is the ETag in the trash.
-	firstFound          *object.ETag
-	latestFound, copied object.ETag
+	// latestFound is the result of the latest HEAD, if hasSentHead. copied is the version in the trash.
+	latestFound, copied Version
+	// followsCopy says that the previous step has made that copy.
+	hasSentHead, followsCopy bool
 
 	sent                          object.WriteConditions
 	rejectionCount, throttleCount int
@@ -161,7 +159,7 @@ func (m *Machine) sendIfVersion(etag object.ETag) Action {
 func (m *Machine) HandleGuess(guess Version, isKnown bool) Action {
 	couldSkipDelete := m.Kind == KindDelete && guess.ETag.IsZero()
 	couldOverwrite := m.IsImmutable && !guess.ETag.IsZero() // R23
-	if couldSkipDelete || couldOverwrite || !m.matchesClient(guess.ETag) || (m.PrefersHead && !isKnown) || (m.HasTrash && guess.NeedsCopy) {
+	if couldSkipDelete || couldOverwrite || !m.matchesClient(guess.ETag) || (m.PrefersHead && !isKnown) || (m.HasTrash && !guess.ETag.IsZero()) {
 		return Action{Step: StepHead}
 	}
 	return m.sendIfVersion(guess.ETag)
@@ -169,9 +167,8 @@ func (m *Machine) HandleGuess(guess Version, isKnown bool) Action {
 
 // HandleHead takes the result of the HEAD.
 func (m *Machine) HandleHead(found Version, err error) Action {
-	if m.latestFound = found.ETag; m.firstFound == nil {
-		m.firstFound = &found.ETag
-	}
+	followsCopy := m.followsCopy
+	m.latestFound, m.hasSentHead, m.followsCopy = found, true, false
 	switch {
 	case errors.Is(err, object.ErrNotFound):
 		return m.handleAbsent()
@@ -187,6 +184,8 @@ func (m *Machine) HandleHead(found Version, err error) Action {
 		return m.finish(object.ErrPreconditionFailed)
 	case m.IsImmutable: // R23
 		return m.finish(ErrImmutable)
+	case followsCopy && m.mustRetain(found):
+		return m.handleRejection()
 	case m.mustRetain(found):
 		return Action{Step: StepRetain}
 	}
@@ -194,8 +193,7 @@ func (m *Machine) HandleHead(found Version, err error) Action {
 }
 
 func (m *Machine) mustRetain(found Version) bool {
-	isConcurrent := found.ETag != *m.firstFound
-	return m.HasTrash && found.NeedsCopy && found.ETag != m.copied && (m.RetainsConcurrentVersions || !isConcurrent)
+	return m.HasTrash && found.NeedsCopy && found != m.copied
 }
 
 // HandleRetain takes the result of the copy, which is object.ErrVersionChanged if the version was replaced first.
@@ -203,14 +201,19 @@ func (m *Machine) HandleRetain(err error) Action {
 	switch {
 	case errors.Is(err, object.ErrVersionChanged):
 		return m.handleRejection()
-	case err != nil:
+	case errors.Is(err, object.ErrThrottled), errors.Is(err, object.ErrUnavailable):
 		return m.failUnsent(err)
+	case err != nil: // It tells the client that the path exists.
+		return m.finish(err)
 	}
-	m.copied = m.latestFound
-	if m.IsUnconditional { // Only a write after this HEAD is destroyed unseen, however long the copy took.
-		return Action{Step: StepHead}
-	}
-	return m.sendIfVersion(m.copied)
+	m.copied, m.followsCopy = m.latestFound, true
+	return Action{Step: StepHead} // Only a write after this HEAD is destroyed unseen, however long the copy took.
+}
+
+// HandleImmutableRule takes the place of HandleResponse if the mutation was not sent, because its path has become immutable.
+func (m *Machine) HandleImmutableRule() Action {
+	m.IsImmutable = true
+	return Action{Step: StepHead}
 }
 
 // handleAbsent takes an observation of absence that started after the client's request arrived.
@@ -234,7 +237,9 @@ func (m *Machine) HandleResponse(err error) (next Action) {
 		if m.throttleCount++; m.throttleCount > maxThrottleCount {
 			return m.finish(err)
 		}
-		next = m.send(m.sent)
+		if next = m.send(m.sent); m.HasTrash && m.sent.IfNoneMatch == "" {
+			next = Action{Step: StepHead}
+		}
 		next.Backoff = m.throttleCount
 		return next
 	case !m.choosesCondition():
@@ -275,6 +280,8 @@ func (m *Machine) HandleSync(err error) Action {
 		m.result = object.ErrInternal.Withf("the store holds the write, but the cache could not be synced: %v", err)
 	case errors.Is(m.result, object.ErrPreconditionFailed), errors.Is(m.result, object.ErrNotFound), errors.Is(m.result, object.ErrConflict):
 		m.result = object.ErrUnavailable.Withf("the store rejected the write, and the cache could not be synced: %v", err)
+	case !m.latestFound.ETag.IsZero() && object.ToError(m.result).Status == object.ErrAccessDenied.Status:
+		m.result = object.ErrUnavailable.Withf("the write was refused, and the cache could not be synced: %v", err)
 	}
 	return Action{Step: StepReply, Err: m.result}
 }

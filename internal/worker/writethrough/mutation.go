@@ -21,16 +21,22 @@ type mutation struct {
 	send     func(context.Context, object.WriteConditions) (object.ETag, error)
 	// properties are those that the client has named, if the request has any.
 	properties object.Properties
+	// attributes are those of the new version, or nil if the request does not name them.
+	attributes *object.Attributes
 	// optionsHash is storeRequest.optionsHash.
 	optionsHash uint64
 	// guard stands for the DELETE of a mutation with a WriteHash, from before the HEAD that compares it.
 	guard *storeRequest
 
 	// unlock and renewLock are nil until the mutation has waited for its path's lock.
-	unlock, renewLock   func()
-	startedAt, deadline clock.Time
-	// found is the result of the latest HEAD.
-	found object.Details
+	unlock, renewLock func()
+	deadline          clock.Time
+	// found is the result of the latest HEAD. isMissed says that the owner serves another version.
+	found    object.Details
+	isMissed bool
+	// admitAttempt precedes the last bytes of the current attempt. If that finds an immutable rule, it sets hasNewRule.
+	admitAttempt func() error
+	hasNewRule   bool
 	// confirmed is the last condition that the client has confirmed, or nil.
 	confirmed *object.WriteConditions
 	etag      object.ETag
@@ -54,13 +60,10 @@ func (w *Writer) run(ctx context.Context, m *mutation) (object.ETag, error) {
 	ctx, cancel := w.outage.deriveContext(ctx)
 	defer cancel()
 	m.path = m.path.Clone()
-	m.startedAt = clock.Now()
-	m.deadline = m.startedAt.Add(sendWindow)
-	if w.config.IsImmutable != nil {
-		var err error
-		if m.IsImmutable, err = w.config.IsImmutable(ctx, m.path); err != nil {
-			return object.ETag{}, object.ErrUnavailable.Withf("the worker cannot tell whether the path is immutable: %v", err)
-		}
+	m.deadline = clock.Now().Add(sendWindow)
+	var err error
+	if m.IsImmutable, err = w.isImmutable(ctx, m.path); err != nil {
+		return object.ETag{}, err
 	}
 	w.config.Cache.ForgetWrite(m.path)
 	w.configureRetention(m)
@@ -77,7 +80,11 @@ func (w *Writer) run(ctx context.Context, m *mutation) (object.ETag, error) {
 		case StepRetain:
 			action = m.HandleRetain(w.retainVersion(ctx, m))
 		case StepSend:
-			action = m.HandleResponse(w.sendMutation(ctx, m, action.Conditions))
+			if err := w.sendMutation(ctx, m, action.Conditions); m.hasNewRule && !m.IsImmutable && getOutcome(err) == outcomeRejected {
+				action = m.HandleImmutableRule()
+			} else {
+				action = m.HandleResponse(err)
+			}
 		case StepSync:
 			m.unlockPath()
 			syncCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), syncTimeout)
@@ -121,7 +128,7 @@ func (m *mutation) unlockPath() {
 
 func (w *Writer) guessVersion(ctx context.Context, m *mutation) (guess Version, isKnown bool) {
 	version, isKnown := w.findLastKnownVersion(ctx, m)
-	return Version{ETag: version.ETag, NeedsCopy: version.Exists() && !w.isGuessExempt(m, version)}, isKnown
+	return Version{ETag: version.ETag}, isKnown
 }
 
 // findLastKnownVersion returns only an ETag unless the version is from the owner's valid entry.
@@ -137,7 +144,7 @@ func (w *Writer) findLastKnownVersion(ctx context.Context, m *mutation) (known o
 	}
 	known.ETag, isKnown = w.keys.getETag(m.path)
 	score := w.keys.getOverwriteScore(m.path)
-	shouldStat := !isKnown && score.isOverwriting()
+	shouldStat := !isKnown && score.isOverwriting() && !m.HasTrash // With a trash, a HEAD would follow the stat.
 	// After a wait, the previous writer's ETag is newer than the owner's. Otherwise the owner is asked even before a stat,
 	// because the score must count only unknown paths. A mutation runs at its path's owner, so a peek is a local read.
 	if !hasWaited {
@@ -182,7 +189,7 @@ func (w *Writer) headVersion(ctx context.Context, m *mutation) (_ Version, err e
 			err = bucketErr
 		}
 	}
-	return Version{m.found.ETag, m.found.HashWrite(), err == nil && w.needsCopy(m)}, err
+	return Version{m.found.ETag, m.found.HashWrite(), err == nil && m.HasTrash && w.needsCopy(ctx, m)}, err
 }
 
 // checkFencing refuses a mutation that could replace a later write if it reached the store after its client gave up.
@@ -239,7 +246,15 @@ func (w *Writer) sendAttempt(ctx context.Context, m *mutation, conditions object
 	if replaced := object.ParseETag(conditions.IfMatch); replaced.IsSinglePart() && m.body != nil && m.body.contentMD5 != nil {
 		request.keepsBytes = [md5.Size]byte(m.body.contentMD5.Sum(nil)) == replaced.Digest
 	}
-	etag, isAtRisk, err := w.sendRequest(ctx, request, func() (object.ETag, error) { return m.send(ctx, conditions) })
+	m.admitAttempt = func() error { return w.admitAttempt(ctx, m, request) }
+	etag, isAtRisk, err := w.sendRequest(ctx, request, func() (object.ETag, error) {
+		if !m.isStreaming() {
+			if err := m.admitAttempt(); err != nil {
+				return object.ETag{}, err
+			}
+		}
+		return m.send(ctx, conditions)
+	})
 	if isAtRisk {
 		return w.changeETag(ctx, m, etag)
 	}
@@ -269,7 +284,7 @@ func (w *Writer) sendMutation(ctx context.Context, m *mutation, conditions objec
 		}
 	}
 	if err == nil {
-		w.proofs.recordWrite(m.path, replacedETag, m.etag, responseDate.Load())
+		w.proofs.recordWrite(m.path, replacedETag, m.etag, newProof(responseDate.Load(), m.attributes))
 		w.keys.setETag(m.path, m.etag)
 		if m.wasUnknown {
 			w.keys.recordUnknownPath(m.path, conditions.IfMatch != "")

@@ -75,8 +75,8 @@ func (w *Writer) findReplacedETag(ctx context.Context, m *mutation, conditions o
 	if !m.IsUnconditional {
 		return object.ParseETag(conditions.IfMatch)
 	}
-	if m.firstFound != nil {
-		return m.latestFound
+	if m.hasSentHead {
+		return m.latestFound.ETag
 	}
 	if m.Kind == KindDelete { // It cannot keep the bytes, so the cached version will do even if it is outdated.
 		ctx, cancel := context.WithTimeout(ctx, peekTimeout)
@@ -180,6 +180,9 @@ func searchLogs(
 // Register adds the calls of w to server.
 func (w *Writer) Register(server *native.Server) {
 	w.registerAbandonedRequestCalls(server)
+	native.RegisterMethod(server, native.WaitForWritesCall, native.PeerOnly, func(ctx context.Context, _ *auth.Key, prefix object.Path) (struct{}, error) {
+		return struct{}{}, w.WaitForWrites(ctx, prefix)
+	})
 	native.RegisterMethod(server, readhistory.WasReplacedCall, auth.Read, func(ctx context.Context, caller *auth.Key, query readhistory.ReplacementQuery) (bool, error) {
 		return searchLogs(ctx, server, caller, query.Path, readhistory.WasReplacedCall, query, func() bool { return w.replacements.handleQuery(ctx, query) })
 	})

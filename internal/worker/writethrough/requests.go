@@ -53,7 +53,9 @@ type storeRequest struct {
 	// namesWrite marks a delete that must spare the writes that are already in flight too.
 	namesWrite bool
 
-	outcome outcome
+	// isAdmitted is set once a request that replaces a version can no longer be stopped by an immutable rule.
+	isAdmitted bool
+	outcome    outcome
 	// overlapping has the other requests that can destroy the version which this one creates.
 	overlapping []*storeRequest
 	// expiresAt and element are set for outcomeUnknown.

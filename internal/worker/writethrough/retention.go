@@ -2,6 +2,7 @@ package writethrough
 
 import (
 	"context"
+	"hash/maphash"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -54,8 +55,31 @@ type RetainRequest struct {
 type proof struct {
 	// storeDate is the Date of the store's response. A later Last-Modified belongs to another write of the same bytes.
 	storeDate int64
-	// syncedAt is when the write became visible on every worker, or 0 before that.
-	syncedAt clock.Time
+	// attributesHash is 0 if the request has not named the attributes. hasDefaultType says that it has left the store to
+	// choose Content-Type.
+	attributesHash uint32
+	hasDefaultType bool
+	// isSynced says that the write is visible on every worker.
+	isSynced bool
+}
+
+func newProof(storeDate int64, attributes *object.Attributes) proof {
+	written := proof{storeDate: storeDate}
+	if attributes != nil {
+		written.hasDefaultType = attributes.Get("content-type") == ""
+		written.attributesHash = written.hashAttributes(*attributes)
+	}
+	return written
+}
+
+func (p proof) hashAttributes(attributes object.Attributes) uint32 {
+	compared := attributes.WithoutStoreHeaders().Without(func(name, _ string) bool { return p.hasDefaultType && name == "content-type" })
+	return uint32(maphash.String(optionsSeed, string(compared))) | 1
+}
+
+// describes reports whether found, which has the ETag of the write, can be its result.
+func (p proof) describes(found object.Info) bool {
+	return found.LastModified <= p.storeDate && (p.attributesHash == 0 || p.attributesHash == p.hashAttributes(found.Attributes))
 }
 
 // proofLog has the versions that this worker has written, by object.HashVersion. No client is served an earlier version
@@ -74,13 +98,13 @@ func (l *proofLog) recordStoreDate(date int64) {
 }
 
 // recordWrite follows the store's response to a mutation. Either ETag can be zero.
-func (l *proofLog) recordWrite(path object.Path, replaced, created object.ETag, storeDate int64) {
-	l.recordStoreDate(storeDate)
+func (l *proofLog) recordWrite(path object.Path, replaced, created object.ETag, written proof) {
+	l.recordStoreDate(written.storeDate)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.entries.Delete(object.HashVersion(path, replaced))
 	if !created.IsZero() {
-		l.entries.Set(object.HashVersion(path, created), proof{storeDate: storeDate})
+		l.entries.Set(object.HashVersion(path, created), written)
 	}
 }
 
@@ -90,7 +114,8 @@ func (l *proofLog) recordSync(path object.Path, created object.ETag, hasSucceede
 	defer l.mutex.Unlock()
 	versionHash := object.HashVersion(path, created)
 	if entry, ok := l.entries.Lookup(versionHash); ok && hasSucceeded {
-		l.entries.Set(versionHash, proof{entry.storeDate, clock.Now()})
+		entry.isSynced = true
+		l.entries.Set(versionHash, entry)
 	} else {
 		l.entries.Delete(versionHash)
 	}
@@ -105,34 +130,28 @@ func (l *proofLog) find(path object.Path, etag object.ETag) (entry proof, ok boo
 func (w *Writer) configureRetention(m *mutation) {
 	isRefused := m.IsUnconditional && !w.config.AllowsUnconditionalWrites // checkFencing gives the error.
 	m.HasTrash = w.config.Trash != nil && m.options.Retention != object.RetainNothing && !isRefused && w.config.Trash.Covers(m.path)
-	m.RetainsConcurrentVersions = m.Kind == KindDelete || m.options.Retention.IsRequested()
 }
 
-// isExempt reports whether no client can have missed version. Its LastModified is from a HEAD or a valid entry.
-func (w *Writer) isExempt(path object.Path, version object.Fingerprint) bool {
-	isDirectoryMarker := version.Size == 0 && strings.HasSuffix(string(path), "/")
-	isOld := time.Unix(w.proofs.storeDate.Load(), 0).Sub(time.Unix(version.LastModified, 0)) > maxUnprovenAge
-	written, ok := w.proofs.find(path, version.ETag)
-	isProven := ok && written.syncedAt != 0 && version.LastModified <= written.storeDate
-	return isDirectoryMarker || isOld || isProven
-}
-
-// isConcurrent reports whether m may overwrite etag because this worker's write of it was unacknowledged when m started.
-// The writers that queue for one path then take neither a HEAD nor a copy each.
-func (w *Writer) isConcurrent(m *mutation, etag object.ETag) bool {
-	written, ok := w.proofs.find(m.path, etag)
-	return ok && !m.RetainsConcurrentVersions && (written.syncedAt == 0 || written.syncedAt > m.startedAt)
-}
-
-// isGuessExempt takes a version whose LastModified is 0 if only its ETag is known. A direct write can have restored that.
-func (w *Writer) isGuessExempt(m *mutation, version object.Fingerprint) bool {
-	isExempt := version.LastModified != 0 && w.isExempt(m.path, version)
-	return !m.options.Retention.IsRequested() && (isExempt || w.isConcurrent(m, version.ETag))
-}
-
-// needsCopy judges the version that m has found. A store that names a version ID keeps the version itself.
-func (w *Writer) needsCopy(m *mutation) bool {
-	return !m.found.IsVersioned() && !w.isGuessExempt(m, m.found.Fingerprint)
+// needsCopy judges the version that m has found, and sets m.isMissed.
+func (w *Writer) needsCopy(ctx context.Context, m *mutation) bool {
+	found, isRequested := m.found, m.options.Retention.IsRequested()
+	m.isMissed = false
+	if found.IsVersioned() { // The store keeps the version itself.
+		return false
+	}
+	if found.Size == 0 && strings.HasSuffix(string(m.path), "/") {
+		return isRequested
+	}
+	if written, ok := w.proofs.find(m.path, found.ETag); ok && written.describes(found.Info) {
+		// An overwrite is concurrent with a write that is not acknowledged yet, so the writers that queue for a path make no copies.
+		return isRequested || (!written.isSynced && m.Kind == KindDelete)
+	}
+	ctx, cancel := context.WithTimeout(ctx, peekTimeout)
+	defer cancel()
+	cached, isCached, _ := w.config.Metadata.Peek(ctx, m.path)
+	m.isMissed = isCached && cached != found.Fingerprint
+	isOld := time.Unix(w.proofs.storeDate.Load(), 0).Sub(time.Unix(found.LastModified, 0)) > maxUnprovenAge
+	return isRequested || m.isMissed || !isOld
 }
 
 func (w *Writer) retainVersion(ctx context.Context, m *mutation) error {
@@ -160,7 +179,7 @@ func (w *Writer) startRequestedCopy(ctx context.Context, path object.Path, reten
 	defer cancel()
 	found, err := w.config.Store.Inspect(ctx, path)
 	m := &mutation{Machine: Machine{Kind: KindComplete}, path: path.Clone(), options: object.MutationOptions{Retention: retention}, found: found}
-	if err == nil && w.needsCopy(m) {
+	if err == nil && w.needsCopy(ctx, m) {
 		request := w.newRetainRequest(m)
 		request.IsEarly = true
 		_ = w.config.Trash.Retain(ctx, request)
@@ -170,6 +189,8 @@ func (w *Writer) startRequestedCopy(ctx context.Context, path object.Path, reten
 func (w *Writer) newRetainRequest(m *mutation) RetainRequest {
 	request := RetainRequest{Path: m.path, Version: m.found, Reason: ReasonOverwritten, Caller: w.caller}
 	switch retention := m.options.Retention; {
+	case m.isMissed && retention != object.RetainReplaced:
+		request.Reason = object.RetainMissed.String()
 	case retention.IsRequested():
 		request.Reason = retention.String()
 	case m.Kind == KindDelete:

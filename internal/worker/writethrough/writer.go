@@ -164,19 +164,20 @@ func (w *Writer) Put(ctx context.Context, path object.Path, body object.Body, op
 		m := &mutation{
 			Machine: Machine{Kind: KindPut, Conditions: options.Conditions},
 			path:    path, options: options.GetMutationOptions(), bodySize: body.Size, body: spooled,
-			properties: options.Properties, optionsHash: hashOptions(options),
+			properties: options.Properties, attributes: &options.Attributes, optionsHash: hashOptions(options),
 		}
 		m.send = func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
 			var lateConfirmer object.Confirmer
 			if m.isStreaming() {
-				lateConfirmer = options.Confirmer
+				lateConfirmer = streamConfirmer{m}
 			}
 			attemptBody := spooled.open(ctx, lateConfirmer)
 			if m.renewLock != nil && !m.isStreaming() {
 				attemptBody.Reader = progressReader{attemptBody.Reader, m.renewLock}
 			}
-			options.Conditions = conditions
-			return w.config.Store.Put(ctx, path, attemptBody, options)
+			attemptOptions := options
+			attemptOptions.Conditions = conditions
+			return w.config.Store.Put(ctx, path, attemptBody, attemptOptions)
 		}
 		if body.Size > maxAdmittedBodySize {
 			return w.runPut(ctx, m, options)
@@ -216,9 +217,13 @@ func (w *Writer) Copy(
 ) (version object.Fingerprint, err error) {
 	requested := options.GetMutationOptions()
 	m := &mutation{Machine: w.newMachine(OperationCopy, requested), path: path, options: requested, properties: options.Properties}
+	if options.ReplaceAttributes {
+		m.attributes = &options.Attributes
+	}
 	m.send = func(ctx context.Context, conditions object.WriteConditions) (_ object.ETag, err error) {
-		options.Conditions = conditions
-		version, err = w.config.Store.Copy(ctx, path, source, options)
+		attemptOptions := options
+		attemptOptions.Conditions = conditions
+		version, err = w.config.Store.Copy(ctx, path, source, attemptOptions)
 		mayHaveFailedSourceCondition := errors.Is(err, object.ErrPreconditionFailed) && source.Conditions != (object.ReadConditions{})
 		if errors.Is(err, object.ErrNotFound) || mayHaveFailedSourceCondition {
 			info, headErr := w.config.Store.Head(ctx, source.Path)
