@@ -7,9 +7,12 @@ storeEndpoint: ""
 storeSecret: ringcache-store
 # A secret with keys.toml.
 keysSecret: ringcache-keys
-# A secret with tls.crt, tls.key and ca.crt, which turns on TLS. The certificate must cover *.RELEASE-workers.NAMESPACE.svc,
-# RELEASE.NAMESPACE.svc and RELEASE-gateway.NAMESPACE.svc.
+# A secret with tls.crt, tls.key and ca.crt, or "none" to send data and tokens unencrypted. Required.
+# The certificate must cover *.RELEASE-workers.NAMESPACE.svc, RELEASE.NAMESPACE.svc and RELEASE-gateway.NAMESPACE.svc.
 tlsSecret: ""
+# The NetworkPolicy peers that may reach the admin ports, which have no authentication. For a Prometheus in the namespace monitoring:
+# [{namespaceSelector: {matchLabels: {kubernetes.io/metadata.name: monitoring}}}]
+adminPeers: []
 
 image:
   # Built from deploy/Dockerfile. Required.
@@ -51,7 +54,7 @@ gateway:
   # RELEASE-gateway, or else the AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY of credentialsSecret.
   role: ""
   credentialsSecret: ringcache-gateway
-  # Every node with a gateway holds its keys file. Name a secret with only the keys and roles of S3 clients to limit that.
+  # A secret with the gateways' keys.toml. Required. Every node with a gateway holds it, so give it only the keys and roles of S3 clients.
   keysSecret: ""
   resources:
     requests: {cpu: 500m, memory: 1Gi}

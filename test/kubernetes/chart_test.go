@@ -141,15 +141,20 @@ func TestAPIServerAcceptsTheChartAndItsTokensGetKeys(t *testing.T) {
 		s.runCommand("", "helm", "install", name, "../../deploy/helm", "--namespace="+name, "--set=control=s3://control/1/,image.repository=ringcache", "--set="+values)
 		return s.checkPods(name)
 	}
-	if arguments := install("minimal", "csi.enabled=false"); len(arguments) != 2 {
+	if arguments := install("minimal", "csi.enabled=false,tlsSecret=none,gateway.keysSecret=gateway-keys"); len(arguments) != 2 {
 		t.Errorf("got the workloads %q, expected the workers and the gateways", arguments)
 	}
 	arguments := install("ringcache", "worker.zones={zone-a,Zone_B},worker.disks.count=2,worker.disks.storageClass=nvme,worker.extraArguments={--weight=2},"+
-		"tlsSecret=tls,gateway.role=gateway,storeEndpoint=https://store.invalid")
+		"tlsSecret=tls,gateway.keysSecret=gateway-keys,adminPeers[0].podSelector.matchLabels.app=prometheus,gateway.role=gateway,storeEndpoint=https://store.invalid")
 	clustertest.RequireContains(t, strings.Join(arguments["ringcache-zone-b"], " "),
 		"--zone=Zone_B", "--cache-dir=/var/lib/ringcache --cache-dir=/var/lib/ringcache-disk-1", "--tls-cert=", "--weight=2")
 	if len(arguments) != 5 {
 		t.Errorf("got the workloads %q, expected two zones, the gateways, the plugin and the mounter", arguments)
+	}
+	for namespace, expected := range map[string]string{"minimal": "9390 9410 9411", "ringcache": "9390 9392 9410 9411 9412"} {
+		if ports := s.runCommand("", "kubectl", "get", "networkpolicies", "--namespace="+namespace, "--output=jsonpath={..ports[*].port}"); ports != expected {
+			t.Errorf("the network policies of %s open the ports %q, expected %q", namespace, ports, expected)
+		}
 	}
 	s.runCommand(strings.Join(readExamples("yaml"), "---\n"), "kubectl", "create", "--filename=-", "--namespace=team-a")
 
@@ -170,6 +175,18 @@ func TestAPIServerAcceptsTheChartAndItsTokensGetKeys(t *testing.T) {
 		command.Env = append(command.Env, "AWS_ACCESS_KEY_ID=", "AWS_ROLE_ARN=team-a", "AWS_WEB_IDENTITY_TOKEN_FILE="+tokenPath)
 		if output, err := command.CombinedOutput(); (err == nil) != (expected == "") || !strings.Contains(string(output), expected) {
 			t.Errorf("ringcache sync returned %v, expected %q:\n%s", err, expected, output)
+		}
+	}
+}
+
+func TestChartHasNoInsecureDefault(t *testing.T) {
+	for values, expected := range map[string]string{
+		"tlsSecret=tls": "gateway.keysSecret is not set", "gateway.keysSecret=keys": "tlsSecret is not set",
+		"tlsSecret=none,gateway.enabled=false": "kind: NetworkPolicy",
+	} {
+		output, _ := exec.Command("helm", "template", "../../deploy/helm", "--set=control=s3://control/1/,image.repository=ringcache,"+values).CombinedOutput()
+		if !strings.Contains(string(output), expected) || strings.Contains(string(output), "ringcache-tls") {
+			t.Errorf("with %s, helm printed %.300q, expected %q and no certificate", values, output, expected)
 		}
 	}
 }

@@ -29,10 +29,17 @@ securityContext:
   valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
 {{- end }}
 
+{{/* The result is empty without TLS. */}}
+{{- define "ringcache.tlsSecret" -}}
+{{- if ne (required "tlsSecret is not set: name a secret, or \"none\" to send data and tokens unencrypted" .Values.tlsSecret) "none" }}
+{{- .Values.tlsSecret }}
+{{- end }}
+{{- end }}
+
 {{- define "ringcache.serverArguments" -}}
 - --log-format=json
 - --keys-file=/etc/ringcache/keys.toml
-{{- if .Values.tlsSecret }}
+{{- if include "ringcache.tlsSecret" . }}
 - --tls-cert=/etc/ringcache-tls/tls.crt
 - --tls-key=/etc/ringcache-tls/tls.key
 - --tls-ca=/etc/ringcache-tls/ca.crt
@@ -41,7 +48,7 @@ securityContext:
 
 {{- define "ringcache.serverVolumeMounts" -}}
 - {name: keys, mountPath: /etc/ringcache, readOnly: true}
-{{- if .Values.tlsSecret }}
+{{- if include "ringcache.tlsSecret" . }}
 - {name: tls, mountPath: /etc/ringcache-tls, readOnly: true}
 {{- end }}
 {{- end }}
@@ -50,7 +57,7 @@ securityContext:
 {{- define "ringcache.serverVolumes" -}}
 - name: keys
   secret: {secretName: {{ last . | quote }}}
-{{- with (first .).Values.tlsSecret }}
+{{- with include "ringcache.tlsSecret" (first .) }}
 - name: tls
   secret: {secretName: {{ quote . }}}
 {{- end }}

@@ -50,7 +50,7 @@ spec:
             - --socket=/csi/csi.sock
             - --state-dir=/state
             {{- include "ringcache.endpointsArgument" . | nindent 12 }}
-            {{- if .Values.tlsSecret }}
+            {{- if include "ringcache.tlsSecret" . }}
             - --tls-ca=/etc/ringcache-tls/ca.crt
             {{- end }}
           env:
@@ -63,7 +63,7 @@ spec:
           volumeMounts:
             - {name: socket, mountPath: /csi}
             - {name: state, mountPath: /state}
-            {{- if .Values.tlsSecret }}
+            {{- if include "ringcache.tlsSecret" . }}
             - {name: tls, mountPath: /etc/ringcache-tls, readOnly: true}
             {{- end }}
         - name: registrar
@@ -84,7 +84,7 @@ spec:
           hostPath: {path: "{{ $csi.kubeletDirectory }}/plugins_registry", type: Directory}
         - name: state
           hostPath: {path: {{ quote $stateDirectory }}, type: DirectoryOrCreate}
-        {{- with .Values.tlsSecret }}
+        {{- with include "ringcache.tlsSecret" . }}
         - name: tls
           secret: {secretName: {{ quote . }}, items: [{key: ca.crt, path: ca.crt}]}
         {{- end }}

@@ -76,7 +76,7 @@ spec:
             - {name: token, mountPath: /var/run/ringcache, readOnly: true}
             {{- end }}
       volumes:
-        {{- include "ringcache.serverVolumes" (list . (default .Values.keysSecret $gateway.keysSecret)) | nindent 8 }}
+        {{- include "ringcache.serverVolumes" (list . (required "gateway.keysSecret is not set: name a secret with only the keys and roles of S3 clients" $gateway.keysSecret)) | nindent 8 }}
         {{- if $gateway.role }}
         - name: token
           projected:

@@ -5,6 +5,7 @@ package admin
 import (
 	"net/http"
 	"net/http/pprof"
+	"net/netip"
 	"regexp"
 	"time"
 
@@ -29,8 +30,19 @@ func NewHTTPServer(isReady func() bool, metrics ...prometheus.Collector) *http.S
 		}
 	})
 	mux.Handle("/metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	mux.HandleFunc("/debug/pprof/", restrictToLoopback(pprof.Index))
+	mux.HandleFunc("/debug/pprof/profile", restrictToLoopback(pprof.Profile))
+	mux.HandleFunc("/debug/pprof/trace", restrictToLoopback(pprof.Trace))
 	return &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
+}
+
+// restrictToLoopback keeps other hosts from starting profiles, which cost CPU time.
+func restrictToLoopback(handler http.HandlerFunc) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		if peer, err := netip.ParseAddrPort(request.RemoteAddr); err != nil || !peer.Addr().IsLoopback() {
+			http.Error(response, "profiles are served only to a loopback address", http.StatusForbidden)
+			return
+		}
+		handler(response, request)
+	}
 }
