@@ -15,4 +15,4 @@ the handler call does. The interpreter calls a handler with the interrupted fram
 
 **Cost.** The main thread walks its stack at the start of a transaction, and at each open for writing in one.
 
-**Limit.** A handler that deletes or reassigns its frame argument before it writes is not recognized. A callback of asyncio's `add_signal_handler` is an ordinary task.
+**Limit.** This first rule missed [a handler that deletes its arguments](handler-without-arguments-joins-transaction.md). A callback of asyncio's `add_signal_handler` is an ordinary task.

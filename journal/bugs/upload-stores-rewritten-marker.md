@@ -6,4 +6,7 @@
 
 **Cause.** An upload walks its source once, and opens each marker only at its turn. Nothing compares that file with the one that the walk saw.
 
-**Test.** `test_upload_omits_marker_rewritten_after_walk` in `python/tests/test_known_issues_of_transfers.py` is expected to fail.
+**Fix in Python.** `put` notes the inode, size and change time of each marker, and walks again until a walk has no new one. It stores a marker only if the file that it has read is unchanged.
+That costs a second walk of a tree with markers. `test_put_stores_no_marker_that_was_rewritten_after_its_walk` tests it. The command is still open.
+
+**Test.** `test_upload_omits_marker_rewritten_after_walk` in `python/tests/test_known_issues_of_transfers.py` failed for `put` without the fix, and is expected to fail for `cp`.

@@ -125,3 +125,13 @@ def expect_denial(*, is_partial):
     with pytest.raises(ringcache.InternalError if is_partial else PermissionError) as raised:
         yield
     assert not is_partial or isinstance(raised.value.__cause__, PermissionError)
+
+
+def write_files(root, contents):
+    for name, text in contents.items():
+        (root / name).parent.mkdir(parents=True, exist_ok=True)
+        (root / name).write_text(text)
+
+
+def list_stored_names(client, directory):
+    return {entry.path.removeprefix(directory + "/") for entry in client.list_entries(directory + "/", strict=True)}

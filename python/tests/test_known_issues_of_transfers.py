@@ -1,14 +1,11 @@
 """Open bugs of the command `cp` and of the file system's transfers. Each has a file in journal/bugs/."""
 
-import contextlib
 import resource
-import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-import fsspec
 import pytest
-from local_cluster import BINARY, wait_until
+from local_cluster import BINARY, list_stored_names, wait_until, write_files
 
 import ringcache
 
@@ -21,18 +18,9 @@ def run_command(*arguments, check=False, **options):
     return subprocess.run([BINARY, *arguments], capture_output=True, timeout=120, check=check, **options)
 
 
-def write_files(root, contents):
-    for name, text in contents.items():
-        (root / name).parent.mkdir(parents=True, exist_ok=True)
-        (root / name).write_text(text)
-
-
-def list_stored_names(client, directory):
-    return {entry.path.removeprefix(directory + "/") for entry in client.list_entries(directory + "/", strict=True)}
-
-
-@mark_known_issue("upload-stores-rewritten-marker")
-@pytest.mark.parametrize("interface", ["cp", "put"])
+@pytest.mark.parametrize(
+    "interface", [pytest.param("cp", marks=mark_known_issue("upload-stores-rewritten-marker")), "put"]
+)
 def test_upload_omits_marker_rewritten_after_walk(cluster, client, file_system, directory, tmp_path, interface):
     write_files(tmp_path, {"step-1/model": "1", "latest": "step-1"})
     fault = {"kind": "hold-request", "operations": ["PutObject"], "prefix": f"{directory}/step-1/"}
@@ -106,16 +94,6 @@ def test_download_keeps_mode_of_replaced_file(client, directory, tmp_path):
     assert (tmp_path / "token").stat().st_mode & 0o777 == 0o600
 
 
-@mark_known_issue("recursive-rm-leaves-marker")
-def test_recursive_rm_deletes_marker_written_after_listing(cluster, client, file_system, directory):
-    cluster.write_to_store(directory + "/part-0", b"0")
-    file_system.find(directory)
-    cluster.write_to_store(directory + "/_SUCCESS", b"")
-    with contextlib.suppress(ringcache.VersionChangedError):
-        file_system.rm(directory, recursive=True)
-    assert list_stored_names(client, directory) in (set(), {"_SUCCESS", "part-0"})
-
-
 @mark_known_issue("old-index-reads-new-version", raises=pytest.fail.Exception)
 def test_index_is_outdated_by_own_overwrite(file_system, directory):
     path = directory + "/shard"
@@ -156,40 +134,6 @@ def test_mapper_deletes_key_with_brackets(client, file_system, directory):
     assert list_stored_names(client, directory) == {"a1.csv"}
 
 
-@mark_known_issue("put-omits-linked-directory")
-def test_put_stores_no_marker_without_linked_directory(client, file_system, directory, tmp_path):
-    write_files(tmp_path, {"table/_SUCCESS": "", "disk-2/part-0": "rows"})
-    (tmp_path / "table/day-1").symlink_to("../disk-2")
-    with contextlib.suppress(OSError):
-        file_system.put(f"{tmp_path}/table/", directory + "/", recursive=True)
-    assert list_stored_names(client, directory) in (set(), {"_SUCCESS", "day-1/part-0"})
-
-
-@mark_known_issue("dir-transaction-stores-at-once")
-def test_failed_transaction_of_dir_wrapper_stores_nothing(client, file_system, directory):
-    wrapper = fsspec.filesystem("dir", path=directory, fs=file_system)
-    with contextlib.suppress(KeyError, ringcache.RingcacheError), wrapper.transaction:
-        wrapper.pipe("_SUCCESS", b"")
-        raise KeyError
-    assert not list_stored_names(client, directory)
-
-
-@mark_known_issue("handler-without-arguments-joins-transaction")
-def test_signal_handler_that_deletes_its_arguments_stores_its_file(client, file_system, directory):
-    def save_checkpoint(number, frame):
-        del number, frame
-        file_system.pipe(directory + "/checkpoint", b"weights")
-        raise SystemExit(143)
-
-    previous_handler = signal.signal(signal.SIGUSR1, save_checkpoint)
-    try:
-        with pytest.raises(SystemExit), file_system.transaction:
-            signal.raise_signal(signal.SIGUSR1)
-    finally:
-        signal.signal(signal.SIGUSR1, previous_handler)
-    assert list_stored_names(client, directory) == {"checkpoint"}
-
-
 @mark_known_issue("transaction-exhausts-descriptors", raises=OSError)
 def test_transaction_has_more_files_than_descriptors(client, file_system, directory):
     file_system.exists(directory)
@@ -202,11 +146,3 @@ def test_transaction_has_more_files_than_descriptors(client, file_system, direct
     finally:
         resource.setrlimit(resource.RLIMIT_NOFILE, limits)
     assert len(list_stored_names(client, directory)) == 1100
-
-
-@mark_known_issue("pandas-hides-permission-error", raises=TypeError)
-def test_pandas_reports_wrong_key(directory):
-    pandas = pytest.importorskip("pandas")
-    options = {"access_key_id": "wrong", "secret_access_key": "wrong"}
-    with pytest.raises(PermissionError):
-        pandas.read_csv(f"ringcache://{directory}/table.csv", storage_options=options)

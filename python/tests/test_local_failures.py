@@ -5,6 +5,7 @@ import os
 import tempfile
 
 import fsspec
+import pandas
 import pytest
 
 import ringcache
@@ -78,3 +79,9 @@ def test_mapper_reports_a_failed_deletion(cluster, directory, method, arguments)
     assert dict(mapper) == {"key": b"value"}
     getattr(mapper, method)(*arguments)
     assert dict(mapper) == {}
+
+
+def test_pandas_reports_wrong_key(directory):
+    options = {"access_key_id": "wrong", "secret_access_key": "wrong"}
+    with pytest.raises(PermissionError):
+        pandas.read_csv(f"ringcache://{directory}/table.csv", storage_options=options)

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
 import pytest
+from local_cluster import list_stored_names
 
 import ringcache
 
@@ -278,3 +279,62 @@ def test_call_on_several_files_reports_a_partial_outcome(
     with pytest.raises(expected):
         calls[method]()
     assert file_system.find(directory) == paths[: existing_index + 1]
+
+
+def test_failed_transaction_of_dir_wrapper_stores_nothing(client, file_system, directory):
+    wrapper = fsspec.filesystem("dir", path=directory, fs=file_system)
+    with contextlib.suppress(KeyError, ringcache.RingcacheError), wrapper.transaction:
+        wrapper.pipe("_SUCCESS", b"")
+        raise KeyError
+    assert not list_stored_names(client, directory)
+
+
+def test_signal_handler_that_deletes_its_arguments_stores_its_file(client, file_system, directory):
+    def save_checkpoint(number, frame):
+        del number, frame
+        file_system.pipe(directory + "/checkpoint", b"weights")
+        raise SystemExit(143)
+
+    previous_handler = signal.signal(signal.SIGUSR1, save_checkpoint)
+    try:
+        with pytest.raises(SystemExit), file_system.transaction:
+            signal.raise_signal(signal.SIGUSR1)
+    finally:
+        signal.signal(signal.SIGUSR1, previous_handler)
+    assert list_stored_names(client, directory) == {"checkpoint"}
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="nothing on the stack or in the registrations shows this handler")
+def test_signal_handler_that_deletes_its_arguments_and_unregisters_stores_its_file(file_system, directory):
+    def save_checkpoint(number, frame):
+        del number, frame
+        signal.signal(signal.SIGUSR1, signal.SIG_DFL)
+        file_system.touch(directory + "/checkpoint")
+
+    signal.signal(signal.SIGUSR1, save_checkpoint)
+    transaction = file_system.start_transaction()
+    signal.raise_signal(signal.SIGUSR1)
+    transaction.complete(commit=False)
+    assert file_system.exists(directory + "/checkpoint")
+
+
+def test_direct_call_of_a_signal_handler_is_part_of_the_transaction(file_system, directory):
+    def save_checkpoint(*_):
+        file_system.touch(directory + "/checkpoint")
+
+    previous_handler = signal.signal(signal.SIGUSR1, save_checkpoint)
+    with file_system.transaction:
+        save_checkpoint()
+        signal.signal(signal.SIGUSR1, previous_handler)
+        assert not file_system.exists(directory)
+
+
+def test_transaction_of_dir_wrapper_stores_its_files_at_the_end(file_system, directory):
+    wrapper = fsspec.filesystem("dir", path=directory, fs=file_system)
+    wrapper.start_transaction()
+    wrapper.pipe("part", b"")
+    assert file_system.find(directory) == []
+    wrapper.end_transaction()
+    assert file_system.find(directory) == [directory + "/part"]
+    with fsspec.filesystem("dir", path="/", fs=fsspec.filesystem("memory")).transaction as transaction:
+        assert type(transaction) is fsspec.transaction.Transaction

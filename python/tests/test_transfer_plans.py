@@ -1,10 +1,12 @@
 """What `mv`, `cp` and `get` check before and while they transfer a plan's files."""
 
 import contextlib
+import functools
 import os
 
 import fsspec
 import pytest
+from local_cluster import list_stored_names, write_files
 
 import ringcache
 
@@ -23,7 +25,7 @@ def test_move_keeps_a_source_that_keeps_its_name(file_system, directory, sources
 
 
 class CallbackBeforeFile(fsspec.Callback):
-    """Calls `action` before the download of the source `path`."""
+    """Calls `action` before the transfer of the source `path`."""
 
     def __init__(self, path, action):
         super().__init__()
@@ -106,3 +108,36 @@ def test_directory_with_the_name_of_a_marker_is_no_marker(file_system, directory
     )
     getattr(file_system, method)(directory + "/source/", f"{destination}/", recursive=True)
     assert target.find(str(destination)) == [f"{destination}/{name}" for name in names]
+
+
+def test_recursive_rm_deletes_marker_written_after_listing(cluster, client, file_system, directory):
+    cluster.write_to_store(directory + "/part-0", b"0")
+    file_system.find(directory)
+    cluster.write_to_store(directory + "/_SUCCESS", b"")
+    with contextlib.suppress(ringcache.VersionChangedError):
+        file_system.rm(directory, recursive=True)
+    assert list_stored_names(client, directory) in (set(), {"_SUCCESS", "part-0"})
+
+
+def test_put_stores_no_marker_without_linked_directory(client, file_system, directory, tmp_path):
+    write_files(tmp_path, {"table/_SUCCESS": "", "disk-2/part-0": "rows"})
+    (tmp_path / "table/day-1").symlink_to("../disk-2")
+    with contextlib.suppress(OSError):
+        file_system.put(f"{tmp_path}/table/", directory + "/", recursive=True)
+    assert list_stored_names(client, directory) in (set(), {"_SUCCESS", "day-1/part-0"})
+
+
+def test_put_follows_the_link_that_it_is_given(client, file_system, directory, tmp_path):
+    write_files(tmp_path, {"step-1/model": "1", "step-1/_SUCCESS": ""})
+    (tmp_path / "best").symlink_to("step-1")
+    file_system.put(f"{tmp_path}/best/", directory + "/", recursive=True)
+    assert list_stored_names(client, directory) == {"model", "_SUCCESS"}
+
+
+def test_put_stores_no_marker_that_was_rewritten_after_its_walk(client, file_system, directory, tmp_path):
+    write_files(tmp_path, {"step-1/model": "1", "latest": "step-1"})
+    save = functools.partial(write_files, tmp_path, {"step-10/model": "10", "latest": "step-10"})
+    callback = CallbackBeforeFile(f"{tmp_path}/step-1/model", save)
+    with pytest.raises(ringcache.InternalError, match="commit marker"):
+        file_system.put(f"{tmp_path}/", directory + "/", recursive=True, callback=callback)
+    assert list_stored_names(client, directory) == {"step-1/model"}

@@ -54,3 +54,8 @@ def report_local_failure(path: str | None) -> Iterator[None]:
         yield
     except (FileNotFoundError, NotADirectoryError, FileExistsError) as error:
         raise RingcacheError(errno.EIO, f"a local operation has failed: {error}", path) from error
+
+
+def new_rewritten_marker_error(path: str) -> VersionChangedError:
+    message = "the commit marker was written after its directory was listed, and has not been copied: repeat the copy"
+    return VersionChangedError(errno.ESTALE, message, path)

@@ -23,9 +23,10 @@ from fsspec.utils import infer_compression
 from ._batches import call_in_batches
 from ._client import Client
 from ._compression import adapt_codecs
+from ._directory_wrapper import adapt_directory_wrapper
 from ._duckdb import check_duckdb_output, is_called_by_duckdb
 from ._empty_directories import EmptyDirectories
-from ._errors import VersionChangedError, unwrap_result
+from ._errors import new_rewritten_marker_error, unwrap_result
 from ._local_cache import adapt_local_caches
 from ._mapper import adapt_mapper
 from ._modes import get_binary_mode, get_transfer_mode
@@ -44,7 +45,7 @@ from ._reader import FileReader
 from ._spooled_writer import SpooledWriter
 from ._transaction import MarkerLastTransaction, add_to_transaction, check_transaction
 from ._types import Entry, Range, Version, strip_scheme
-from ._upload import upload_file
+from ._upload import LocalVersion, check_links_are_expanded, get_local_version, upload_file
 from ._walk import raise_unless_absent, walk_tree
 from ._writer import AtomicWriter, TextWriter
 from ._zip_archives import adapt_zip_archives
@@ -68,11 +69,6 @@ _Slice = tuple[str, int | None, int | None]
 
 def _new_error(number: int, path: str) -> OSError:
     return OSError(number, os.strerror(number), path)
-
-
-def _new_rewritten_marker_error(path: str) -> VersionChangedError:
-    message = "the commit marker was written after its directory was listed, and has not been copied: repeat the copy"
-    return VersionChangedError(errno.ESTALE, message, path)
 
 
 def _describe_entry(path: str, version: Version | None) -> _Info:
@@ -102,6 +98,8 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         super().__init__()
         for name in ("asynchronous", "auto_mkdir", "use_listings_cache"):  # Libraries pass these to any file system.
             options.pop(name, None)
+        if options.pop("anon", False):  # pandas tries this after a PermissionError.
+            raise PermissionError(errno.EACCES, "anon is True, but the cluster needs an access key with a grant")
         self.client = Client(endpoints, **options)
         self._empty_directories = _empty_directories.setdefault(self.client._sidecar, EmptyDirectories())
         self._open_transactions: list[MarkerLastTransaction] = []  # Each later one is a signal handler's.
@@ -361,7 +359,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             if listed is not None:
                 self.client.sync(rpath)  # The cache can have the files of a later run, and still the listed marker.
                 if self.client.stat(rpath) != listed:
-                    raise _new_rewritten_marker_error(rpath)
+                    raise new_rewritten_marker_error(rpath)
                 options["listed_version"] = listed
             is_new_file = isinstance(lpath, str | os.PathLike) and not os.path.lexists(lpath)
             try:
@@ -442,7 +440,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
                     self.client.sync_prefix(prefix)
         # A marker that was new in the previous listing can publish one of a lower stage that only the last one has.
         if unseen and (not can_omit_markers or any(markers[path] < previous_stage for path in unseen)):
-            raise _new_rewritten_marker_error(unseen[0])
+            raise new_rewritten_marker_error(unseen[0])
         pairs = [pair for pair in pairs if pair[0] in versions or pair[0] not in markers]
         return pairs, versions
 
@@ -538,6 +536,22 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         ordered = self._order_transfer(pairs, names, directories, is_listed=not are_lists(rpath, lpath))
         super().get(*ordered, callback=callback, listed_markers=markers, **options)
 
+    def _list_local_pairs(
+        self, plan: Callable[..., None], *, is_listed: bool
+    ) -> tuple[_Pairs, dict[str, LocalVersion]]:
+        """As `_list_pairs` does, return the pairs of a walk that started after each of its commit markers was seen."""
+        versions: dict[str, LocalVersion] = {}
+        for _ in range(_MAX_LISTING_COUNT):
+            pairs: _Pairs = []
+            plan(planned_pairs=pairs)
+            stages = self.client._get_marker_stages(destination for _, destination in pairs if is_listed)
+            markers = itertools.compress((source for source, _ in pairs), stages)
+            unseen = [path for path in markers if path not in versions and os.path.isfile(path)]
+            if not unseen:
+                return pairs, versions
+            versions.update((path, get_local_version(path)) for path in unseen)
+        raise new_rewritten_marker_error(unseen[0])
+
     def put(
         self,
         lpath: Any,
@@ -548,15 +562,20 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         **options: Any,
     ) -> None:
         lpath, rpath = convert_path_lists(lpath, rpath)
-        pairs: _Pairs = []
-        super().put(lpath, rpath, recursive=recursive, maxdepth=maxdepth, planned_pairs=pairs, **options)
+        plan = functools.partial(super().put, lpath, rpath, recursive=recursive, maxdepth=maxdepth, **options)
+        is_walked = not are_lists(lpath, rpath) and (
+            recursive or any(glob.has_magic(str(path)) for path in (lpath if isinstance(lpath, list) else [lpath]))
+        )
+        pairs, markers = self._list_local_pairs(plan, is_listed=is_walked)
         names = [(os.path.abspath(source), destination) for source, destination in pairs]
         directories = {source for source, _ in names if os.path.isdir(source)}
         if recursive and are_lists(lpath, rpath):
             check_directories_are_expanded(LocalFileSystem(), lpath, directories)
+        elif recursive:
+            check_links_are_expanded([source for source, _ in names], directories)
         ordered = self._order_transfer(pairs, names, directories, is_listed=not are_lists(lpath, rpath))
         with report_partial_outcome():
-            super().put(*ordered, callback=callback, **options)
+            super().put(*ordered, callback=callback, listed_markers=markers, **options)
 
     def rm_file(self, path: str, *, permanent: bool = False) -> None:
         self.client.delete(self._strip_protocol(path), permanent=permanent)
@@ -565,6 +584,8 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None, *, permanent: bool = False
     ) -> None:
         """Delete commit markers first. With `permanent`, the trash gets no copies."""
+        for prefix in self._get_listed_prefixes(path, None, recursive):  # A cached listing can lack a marker.
+            self.client.sync_prefix(prefix)
         names = self.expand_path(path, recursive=recursive, maxdepth=maxdepth)
         directories = self._find_directories(names)
         if directories and not recursive and names == [self._strip_protocol(path)]:
@@ -574,6 +595,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         self._empty_directories.remove_trees(directories if recursive else ())
 
 
+adapt_directory_wrapper(RingcacheFileSystem)
 adapt_local_caches(RingcacheFileSystem)
 adapt_mapper(RingcacheFileSystem)
 adapt_open_files(RingcacheFileSystem)
