@@ -14,6 +14,8 @@ A file in `--spool-dir` is the fallback, also under an immutable rule, where the
 - **A killed writer's FLUSH does the work,** not the RELEASE, which can follow the exit. The sibling would then race with a supervisor's `rm -r` or `mv`.
 - **Content whose `close` has failed is not kept,** unless a writer was killed. The review's rule includes it. But its caller was told, and a job that repeats a large checkpoint through an outage would fill `--spool-dir` with fallbacks.
 
+**Mistake.** At first the attempt had no timeout of its own, and a store that held every request kept a killed process from exiting for 122 s. It now ends after `--timeout` plus 1 s per 10 MiB.
+
 **Tests.** `TestKilledWriters/shutdown` and `unavailable-trash` fail without the fix, and `new-file` restores each copy. The tester's script holds.
 
 **Cost.** An upload, a copy and a delete for each dropped file. The exit of a killed writer of 128 MiB took 1.00, 0.93 and 1.05 s, against 0.09 s: the parts that it had streamed belong to another key.

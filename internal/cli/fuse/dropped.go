@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -44,6 +45,9 @@ func newSiblingPath(path object.Path) object.Path {
 
 // sendToTrash stores the content of s as sibling and deletes that, since the trash takes only copies of stored versions.
 func (f *fileSystem) sendToTrash(ctx context.Context, sibling object.Path, s *sharedFile) error {
+	// A process's exit can be waiting, and the fallback needs no store.
+	ctx, cancel := context.WithTimeout(ctx, f.Timeout+time.Duration(s.size.Load()/minStreamRate)*time.Second)
+	defer cancel()
 	if err := f.checkPathsAreMutable(sibling); err != nil {
 		return err
 	}
@@ -52,7 +56,7 @@ func (f *fileSystem) sendToTrash(ctx context.Context, sibling object.Path, s *sh
 		return err
 	}
 	_, deleteErr := retryUnapplied(func() (struct{}, error) {
-		return struct{}{}, f.Client.DeleteWith(context.Background(), sibling, client.DeleteOptions{Retention: object.RetainClose})
+		return struct{}{}, f.Client.DeleteWith(ctx, sibling, client.DeleteOptions{Retention: object.RetainClose})
 	})
 	return errors.Join(err, deleteErr)
 }

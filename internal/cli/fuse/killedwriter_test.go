@@ -178,6 +178,7 @@ func testOrphanOfKilledCreator(f fixture) {
 }
 
 func testKillWithoutTrash(f fixture) {
+	f = f.startOwnMount("--timeout=2s")
 	f.runShell("mkdir immutable")
 	f.setRule("immutable/", "--immutable")
 	for _, key := range []string{"immutable/f", "outage"} {
@@ -191,6 +192,15 @@ func testKillWithoutTrash(f fixture) {
 		f.checkNames("immutable")
 		f.checkStored(key, absent)
 	}
+
+	// The exit does not wait for a store that holds the request.
+	f.clearFaults()
+	job := f.newAgent()
+	f.writeInAgent(job, f.openInAgent(job, "held", createFlags), "half")
+	f.addFault(emulator.FaultHoldRequest, 0, "PutObject")
+	f.check(unix.Kill(job.pid, unix.SIGKILL))
+	f.checkEqual("the saved file", f.readFile(f.waitForSavedFile("held")), "half")
+	job.exit()
 }
 
 func testEqualRerunDuringUploadOfKilledCommand(f fixture) {

@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"errors"
 	"io"
 	"iter"
 	"os"
@@ -112,7 +113,7 @@ func (t *pageTracker) mergePage(spool *spoolFile, data []byte, offset int64) err
 // readPadded returns zeros for the bytes after the end of file.
 func readPadded(file *spoolFile, offset int64, length int) ([]byte, error) {
 	data := make([]byte, length)
-	if _, err := file.ReadAt(data, offset); err != nil && err != io.EOF {
+	if _, err := file.ReadAt(data, offset); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	return data, nil
