@@ -4,9 +4,7 @@ package fuse_test
 
 import (
 	"errors"
-	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -18,15 +16,11 @@ import (
 // zeroSpoolPage does to the mount's spools what the eviction of a page does after its write-back has failed.
 func (f fixture) zeroSpoolPage(offset int64) {
 	f.Helper()
-	links, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", f.mount.PID()))
-	f.check(err)
-	for _, link := range links {
-		if target, _ := os.Readlink(link); strings.Contains(target, "ringcache-spool-") {
-			spool, err := os.OpenFile(link, os.O_WRONLY, 0)
-			f.check(err)
-			_, err = spool.WriteAt(make([]byte, 4096), offset)
-			f.check(errors.Join(err, spool.Close()))
-		}
+	for _, link := range f.listSpools() {
+		spool, err := os.OpenFile(link, os.O_WRONLY, 0)
+		f.check(err)
+		_, err = spool.WriteAt(make([]byte, 4096), offset)
+		f.check(errors.Join(err, spool.Close()))
 	}
 }
 

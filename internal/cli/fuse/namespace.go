@@ -162,6 +162,7 @@ func (f *fileSystem) removeFile(path object.Path) error {
 // preserveContentLocked downloads an open file whose stored version is about to be removed. If that fails, its reads
 // and writes fail with ESTALE.
 func (f *fileSystem) preserveContentLocked(p *openPath) {
+	f.preserveVersionsLocked(p)
 	if p.file != nil && len(p.file.handles) > 0 {
 		_ = f.loadSpoolLocked(p.file, p.file.size.Load())
 	}

@@ -122,6 +122,13 @@ func (t *pathTable) retain(p *openPath) bool {
 	return true
 }
 
+// isShared reports whether p has another reference than the caller's.
+func (t *pathTable) isShared(p *openPath) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return p.referenceCount > 1
+}
+
 func (t *pathTable) release(p *openPath) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -28,6 +28,9 @@ type reader struct {
 	isColumnRead bool
 	// fillEnd is where the last READ for the page cache ended, and sequenceLength the bytes of the consecutive ones up to there.
 	fillEnd, sequenceLength atomic.Int64
+	// preserved serves every read once it is set. It and isClosed change under mu.
+	preserved atomic.Pointer[preservedVersion]
+	isClosed  atomic.Bool
 
 	mu   sync.Mutex
 	path object.Path
@@ -68,9 +71,9 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *gofuse.ReadIn, buffer []byte) (
 		result = gofuse.ReadResultData(buffer)
 	} else {
 		for canRetry := true; canRetry; {
-			file := h.reader.file.Load()
+			file, preserved := h.reader.file.Load(), h.reader.preserved.Load()
 			result, err = f.readVersion(h.reader, in, buffer[:in.Size])
-			canRetry = errors.Is(err, object.ErrVersionChanged) && f.followRenames(h) != file
+			canRetry = errors.Is(err, object.ErrVersionChanged) && (f.followRenames(h) != file || h.reader.preserved.Load() != preserved)
 		}
 	}
 	if err != nil {
@@ -83,9 +86,13 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *gofuse.ReadIn, buffer []byte) (
 // followRenames returns the file that the reader of h uses from now on: the copy, if this mount has renamed its version.
 func (f *fileSystem) followRenames(h *handle) *client.File {
 	h.path.mu.Lock()
+	defer h.path.mu.Unlock()
+	return f.followRenamesLocked(h)
+}
+
+func (f *fileSystem) followRenamesLocked(h *handle) *client.File {
 	path, renames, r := h.path.path, h.path.renames, h.reader
 	isRenamed := path != "" && slices.Contains(renames.sourceETags, r.version.ETag)
-	h.path.mu.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if isRenamed && renames.count > r.renameCount {
@@ -104,6 +111,10 @@ func (f *fileSystem) readVersion(r *reader, in *gofuse.ReadIn, buffer []byte) (g
 	buffer = buffer[:max(0, min(int64(len(buffer)), r.version.Size-offset))]
 	if len(buffer) == 0 {
 		return gofuse.ReadResultData(nil), nil
+	}
+	if preserved := r.preserved.Load(); preserved != nil {
+		_, err := preserved.spool.ReadAt(buffer, offset)
+		return gofuse.ReadResultData(buffer), err
 	}
 	if !isDirectRead(in) {
 		if r.isColumnRead { // Each mapping of such an open drops the file's pages.
@@ -204,4 +215,8 @@ func (r *reader) close() {
 	defer r.mu.Unlock()
 	r.closeStreamLocked()
 	_ = r.file.Load().Close()
+	r.isClosed.Store(true)
+	if preserved := r.preserved.Load(); preserved != nil {
+		preserved.release()
+	}
 }
