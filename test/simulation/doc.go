@@ -7,7 +7,8 @@
 // A seed picks 1 to 50 workers, their zones, weights and clock rates (up to 1% fast or slow), latencies, the store's page
 // size, the store lease, the staleness bound, up to 80 keys, and a mix of stats, reads, listings, syncs, writes through the
 // cache, direct writes and commit markers. One seed in five reads a single dataset, which keeps range sync active. In
-// half of the seeds, some store reads find a write that is undone before their response arrives. Each
+// half of the seeds, some store reads find a write that is undone before their response arrives, and new directories are
+// uploaded in two steps. Each
 // seed switches most kinds of fault off and concentrates on the rest:
 //
 //   - Workers: crashes and power losses of one, two, a zone, many or all; restarts at the same or another address; pauses

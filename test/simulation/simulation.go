@@ -61,6 +61,8 @@ type simulation struct {
 	focus   *keyHistory
 	// listingCounts has the number of page requests that workers have accepted in or under each directory.
 	listingCounts map[object.Path]int
+	// transientKey, unless it is nil, gets a transient write at its next read by a LIST, and then a first listing.
+	transientKey *keyHistory
 
 	faultsEndAt time.Duration
 	// hasRecovered is true once the cluster has recovered from the faults.

@@ -12,14 +12,17 @@ import (
 
 // startTransientWrite can change a key under prefix, which the store is about to read, and undoes that after the read.
 func (s *simulation) startTransientWrite(prefix object.Path) {
-	if s.config.transientWriteChance == 0 || s.now >= s.faultsEndAt || !s.drawChance(s.config.transientWriteChance) {
+	k, needsFirstListing := s.transientKey, s.transientKey != nil && s.transientKey.path.HasPrefix(prefix)
+	switch keys := s.store.getKeysUnder(prefix.Key()); {
+	case s.config.transientWriteChance == 0 || s.now >= s.faultsEndAt:
+		return
+	case needsFirstListing:
+		s.transientKey = nil
+	case len(keys) > 0 && s.drawChance(s.config.transientWriteChance):
+		k = pick(s.random, keys...)
+	default:
 		return
 	}
-	keys := s.store.getKeysUnder(prefix.Key())
-	if len(keys) == 0 {
-		return
-	}
-	k := pick(s.random, keys...)
 	if _, isMarker := s.config.node.Markers.MatchKey(k.key); isMarker { // restoreDirectory restores those
 		return
 	}
@@ -32,28 +35,25 @@ func (s *simulation) startTransientWrite(prefix object.Path) {
 		} else {
 			s.writeDirectly(k, object.ETag{})
 		}
-		s.revealKey(k, transient, func(error) {
+		s.revealKey(k, transient, needsFirstListing, func(error) {
 			s.schedule(nil, s.drawDuration(0, 3*s.config.listLatency), func() { s.probeKey(k) })
 		})
 	})
 }
 
 // revealKey sends a request that the store can have to answer, and that then shows that k has lost the content transient.
-func (s *simulation) revealKey(k *keyHistory, transient object.ETag, done func(error)) {
-	var o operation
-	switch s.random.IntN(8) {
-	case 0:
+func (s *simulation) revealKey(k *keyHistory, transient object.ETag, needsFirstListing bool, done func(error)) {
+	switch choice := s.random.IntN(8); {
+	case needsFirstListing, choice == 0:
+		directory := k.key[:strings.LastIndexByte(k.key, '/')+1]
+		s.sendUnrecorded(s.newFirstPage(s.newListing(directory, pick(s.random, "", "/"))), done)
+	case choice == 1:
 		s.callWorker(pick(s.random, s.workers...), s.newMutation(k, object.ETag{}, object.WriteConditions{IfMatch: transient.Quoted()}, s.now+time.Second), done)
-		return
-	case 1:
-		directory := k.path[:strings.LastIndexByte(string(k.path), '/')+1]
-		o = s.newFirstPage(object.ListRequest{Prefix: directory, Delimiter: pick(s.random, "", "/"), MaxKeys: object.StorePageSize})
-	case 2, 3:
+	case choice < 4:
 		request := pick(s.random, s.queries...)
 		request.MaxKeys, request.Caller.IsStrict = object.StorePageSize, true
-		o = s.newFirstPage(request)
+		s.sendUnrecorded(s.newFirstPage(request), done)
 	default:
-		o = s.newLookup(k, s.drawChance(0.5), s.drawChance(0.7))
+		s.sendUnrecorded(s.newLookup(k, s.drawChance(0.5), s.drawChance(0.7)), done)
 	}
-	(&router{s: s}).route(o, s.now+time.Second, done)
 }

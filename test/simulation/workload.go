@@ -116,6 +116,9 @@ func (s *simulation) startClients() {
 		s.clients = append(s.clients, c)
 		c.finishAction()
 	}
+	if s.config.transientWriteChance > 0 && s.config.keyRoot == "" {
+		s.schedule(nil, s.drawDuration(0, s.config.faultDuration/2), func() { s.uploadDirectories(0) })
+	}
 }
 
 func (c *client) finishAction() {
