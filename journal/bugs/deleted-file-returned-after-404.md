@@ -23,9 +23,11 @@ hardly ever undo each other within one LIST. The reviewer measured that either c
 - The tester's fix admitted absences in `canFollowSource`. In the reviewer's trial 16 of 1,000 seeds still failed, because a response without a body never reached that check.
 - The first script for a dirty name passed on the old code. The owner's own HEAD had left a watermark 3 ms before the LIST, which clock drift turned into a conflict.
 - The first check of rejected writes took the store's denial of a HEAD for an immutable rule's refusal, since both are `AccessDenied`.
+- The workload's conditional delete was meant to fail, and so was not recorded in the history. In 2 of 11,495 seeds its ETag recurred, it was applied, and the history checker raised a false alarm.
 
 **Tests.** `TestScriptNoListUndoesAResponseThatAReplicaConfirms`, `TestScriptNoResponseUndoesAComparedFirstListing`, six mutations of R17, and the
-`HeldList` cases of `TestNoPathGoesBackAfterARevelation` on real processes. The tester's script returns 0 of 10 files, against 10 of 10.
+`HeldList` cases of `TestNoPathGoesBackAfterARevelation` on real processes. Seeds also fail without four of the six. Only the scripts catch those for a
+dirty name and a dirty common prefix, as far as 1,000 seeds show. The tester's script returns 0 of 10 files, against 10 of 10.
 
 **Cost.** A strict or first lookup under a view takes one round trip to the view servers, and waits for a takeover if one of them is paused. On three workers and two busy
 cores, with a store latency of about 20 ms, three alternating runs gave these medians:

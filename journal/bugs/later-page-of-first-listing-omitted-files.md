@@ -16,6 +16,7 @@ The first need not be a client's, and so can precede the first listing. The seco
 read-ahead. Old files count only if the view has the whole directory, as for the first page. P6 now covers every page.
 
 **Wrong guess.** An oracle for the later pages of directories without old files passed 4,000 seeds before the fix, of which 124 had such a page. So only the scripts found the first cause.
+Each run had used up its first listings early. Seeds now upload new directories in two steps, and seeds 13 and 7 failed without the two rules. Only a script catches the one for read-ahead.
 
 **Options that were rejected, by reasoning.** A sync of the rest of the directory at its first page would revoke a whole dataset for each `max-keys=1`. A flag in the token
 cannot tell whether a later range has a new file, and ListObjects (version 1) has no token.

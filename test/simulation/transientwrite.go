@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/tools/history"
 )
 
 // A key that goes from A to B and back to A while a store response with B is in flight looks unchanged to every later store
@@ -48,7 +49,7 @@ func (s *simulation) revealKey(k *keyHistory, transient object.ETag, needsFirstL
 		directory := k.key[:strings.LastIndexByte(k.key, '/')+1]
 		s.sendUnrecorded(s.newFirstPage(s.newListing(directory, pick(s.random, "", "/"))), done)
 	case choice == 1:
-		s.callWorker(pick(s.random, s.workers...), s.newMutation(k, object.ETag{}, object.WriteConditions{IfMatch: transient.Quoted()}, s.now+time.Second), done)
+		s.sendConditionalDelete(k, transient, done)
 	case choice < 4:
 		request := pick(s.random, s.queries...)
 		request.MaxKeys, request.Caller.IsStrict = object.StorePageSize, true
@@ -56,4 +57,18 @@ func (s *simulation) revealKey(k *keyHistory, transient object.ETag, needsFirstL
 	default:
 		s.sendUnrecorded(s.newLookup(k, s.drawChance(0.5), s.drawChance(0.7)), done)
 	}
+}
+
+// sendConditionalDelete is recorded in the history, because it is applied if k returns to content meanwhile, or even later.
+func (s *simulation) sendConditionalDelete(k *keyHistory, content object.ETag, done func(error)) {
+	record, isFinished := s.history.BeginWrite(clientName, k.path, history.Absent, false), false
+	finish := func(err error) {
+		if !isFinished {
+			isFinished = true
+			record.End(toHistoryOutcome(err))
+			done(err)
+		}
+	}
+	s.callWorker(pick(s.random, s.workers...), s.newMutation(k, object.ETag{}, object.WriteConditions{IfMatch: content.Quoted()}, s.now+time.Second), finish)
+	s.schedule(nil, time.Second, func() { finish(errConnection) })
 }
