@@ -42,13 +42,15 @@ func (c *Client) ListTrash(ctx context.Context, path Path) ([]TrashEntry, error)
 }
 
 // PurgeTrash permanently deletes the copies that ListTrash returns for path, and returns their number and total size.
+// It first waits for the copies in progress. If one of them can still be stored, it deletes the others and returns ErrUnavailable.
 func (c *Client) PurgeTrash(ctx context.Context, path Path) (copyCount, byteCount int64, err error) {
+	waitErr := c.router.WaitForTrashCopies(ctx, path)
 	err = c.visitTrash(ctx, native.PurgeTrashCall, path, func(page []TrashEntry) {
 		for _, entry := range page {
 			copyCount, byteCount = copyCount+1, byteCount+entry.Size
 		}
 	})
-	return copyCount, byteCount, err
+	return copyCount, byteCount, cmp.Or(err, waitErr)
 }
 
 // visitTrash reads the shards in parallel, and calls visit for one page at a time.

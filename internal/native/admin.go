@@ -12,22 +12,24 @@ import (
 const PeerOnly auth.Access = -1
 
 type adminHandler struct {
-	access auth.Access
-	serve  func(ctx context.Context, caller *auth.Key, payload []byte) (any, error)
+	access     auth.Access
+	isMutation bool
+	serve      func(ctx context.Context, request *rpc.Request, payload []byte) (any, error)
 }
 
 // RegisterMethod adds a CBOR call to server, before Serve. With auth.Read every key may call it, and serve checks the
 // paths that it touches against caller. With auth.Write the key needs write access to every bucket.
-// The call must be idempotent, because its response can be lost or shed.
+// The call must be idempotent, because its response can be lost or shed. It can also run after its client has given up, so one
+// that can undo a later change needs RegisterMutation.
 func RegisterMethod[Request, Response any](
 	server *Server, name string, access auth.Access, serve func(ctx context.Context, caller *auth.Key, request Request) (Response, error),
 ) {
-	server.adminHandlers[name] = adminHandler{access, func(ctx context.Context, caller *auth.Key, payload []byte) (any, error) {
+	server.adminHandlers[name] = adminHandler{access, false, func(ctx context.Context, call *rpc.Request, payload []byte) (any, error) {
 		var request Request
 		if err := decodeCBORRequest(payload, &request); err != nil {
 			return nil, err
 		}
-		return serve(ctx, caller, request)
+		return serve(ctx, call.Caller, request)
 	}}
 }
 
@@ -36,13 +38,13 @@ func (h *handler) serveAdmin(ctx context.Context, request *rpc.Request, reply *r
 	name := d.readString()
 	admin, ok := h.adminHandlers[name]
 	switch {
-	case !ok:
+	case !ok, admin.isMutation != (request.Body != nil):
 		return object.ErrNotImplemented.Withf("admin call %.64q is unknown", name)
 	case admin.access == PeerOnly && !request.IsFromPeer(), admin.access == auth.Write &&
 		!request.Caller.Allows(auth.Write, ""):
 		return object.ErrAccessDenied.Withf("access key ID %q may not make admin call %q", request.Caller.ID, name)
 	}
-	response, err := admin.serve(ctx, request.Caller, d.data)
+	response, err := admin.serve(ctx, request, d.data)
 	if err == nil {
 		reply.Data, err = cborEncoder.Marshal(response)
 	}

@@ -43,11 +43,14 @@ const (
 	methodCheckChangeInPlace
 	methodStatInViews
 	methodReadCopy
+	methodAdminMutation
 	methodCount
 )
 
 // isMutation reports whether method is sent as a stream.
-func isMutation(method uint8) bool { return method >= methodPut && method <= methodDeleteBucket }
+func isMutation(method uint8) bool {
+	return (method >= methodPut && method <= methodDeleteBucket) || method == methodAdminMutation
+}
 
 // relayBit, added to a method that must reach an owner, asks any worker to pass the call on.
 const relayBit uint8 = 0x80
@@ -57,7 +60,7 @@ var methodNames = [methodCount]string{
 	"HeadBucket", "ListUploads",
 	"ListParts", "Admin", "Put", "Copy", "Delete", "CreateUpload", "UploadPart", "UploadPartCopy", "CompleteUpload",
 	"AbortUpload", "CreateBucket", "DeleteBucket", "ReadHits", "ListTags", "GetVersioning", "ReadChecksum",
-	"CheckChangeInPlace", "StatInViews", "ReadCopy",
+	"CheckChangeInPlace", "StatInViews", "ReadCopy", "AdminMutation",
 }
 
 // MaxListKeys is the most entries in one page. A server lowers a larger ListRequest.MaxKeys to it.

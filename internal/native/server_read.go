@@ -101,7 +101,7 @@ func (h *handler) Serve(ctx context.Context, request *rpc.Request, reply *rpc.Re
 		_, err = h.serveCopy(request, reply, true)
 	case request.Method < methodGetRing:
 		err = h.serveRead(ctx, request, reply)
-	case request.Method == methodAdmin:
+	case request.Method == methodAdmin, request.Method == methodAdminMutation:
 		err = h.serveAdmin(ctx, request, reply)
 	default:
 		err = h.serveCBOR(ctx, request, reply)

@@ -10,11 +10,14 @@ import (
 
 // The calls of the trash, which a worker adds with RegisterMethod.
 const (
-	// ListTrashCall and PurgeTrashCall take a TrashPageRequest, and return a TrashPage.
+	// ListTrashCall and the Mutation PurgeTrashCall take a TrashPageRequest, and return a TrashPage.
 	ListTrashCall  = "trash-list"
 	PurgeTrashCall = "trash-purge"
-	// RestoreTrashCall takes a RestoreRequest, and returns the ETag of the restored object.
+	// The Mutation RestoreTrashCall takes a RestoreRequest, and returns the ETag of the restored object.
 	RestoreTrashCall = "trash-restore"
+	// WaitForTrashCopiesCall takes a TrashPageRequest, of which only the selection counts. It succeeds once no copy of that
+	// selection that this worker has started can still be stored.
+	WaitForTrashCopiesCall = "trash-wait"
 )
 
 // TrashShardCount is part of the trash's stored format.
@@ -90,7 +93,4 @@ type RestoreRequest struct {
 	// ReplacedETag is the version that Destination must have, or zero if it must be absent. The client chooses it, so a
 	// request that arrives after the client has given up cannot replace a later write.
 	ReplacedETag object.ETag
-	// IsRepeated is true if an earlier attempt may have been applied. A Destination that equals the copy is then a success,
-	// after which the caller must sync it.
-	IsRepeated bool
 }

@@ -143,7 +143,7 @@ var unrevealingOperations = map[string][]string{
 	"It names no object.": {
 		"S3.ListBuckets", "S3.HeadBucket", "S3.CreateBucket", "S3.GetBucketLocation", "S3.GetBucketVersioning", "S3.AssumeRoleWithWebIdentity",
 		"Router.ListBuckets", "Router.HeadBucket", "Router.CreateBucket", "Router.GetVersioning", "Router.FetchRing", "Router.WaitForRingChange",
-		"Router.FindImmutablePath", "Router.VisitTrashShard", "Router.ProbePrefix",
+		"Router.FindImmutablePath", "Router.VisitTrashShard", "Router.WaitForTrashCopies", "Router.ProbePrefix",
 	},
 	"It describes an upload, and not the object.": {
 		"S3.CreateMultipartUpload", "S3.UploadPart", "S3.AbortMultipartUpload", "S3.ListParts", "S3.ListMultipartUploads",

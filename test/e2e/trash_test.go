@@ -39,7 +39,7 @@ func TestTrash(t *testing.T) {
 	runInOrder(t, cluster,
 		testCase{"a burst of deletes costs no lease", checkTrashBurstKeepsLeases},
 		testCase{"a crash during the copy destroys nothing", checkCrashDuringTrashCopy},
-		testCase{"a restore that was applied before a crash succeeds, or is not reported as rejected", checkCrashAfterRestore},
+		testCase{"a restore that was applied before a crash has an unknown outcome", checkCrashAfterRestore},
 	)
 }
 
@@ -158,7 +158,7 @@ func checkCrashAfterRestore(f *fixture) {
 		f.router.RequestRefresh()
 		return !slices.ContainsFunc(f.router.Ring().Members, func(member ring.Member) bool { return !f.findWorker(member.Address).IsRunning() })
 	})
-	// The restore of replacedKey is applied too, but its repetition cannot know that.
+	// Both restores are applied. Equal bytes at the destination would not prove that to the client: another can have restored them.
 	replacedKey := "replaced"
 	for index := 0; f.router.Ring().GetOwner(f.store.Path(replacedKey).Hash()).ID != f.router.Ring().GetOwner(f.store.Path("file").Hash()).ID; index++ {
 		replacedKey = fmt.Sprint("replaced", index)
@@ -186,8 +186,8 @@ func checkCrashAfterRestore(f *fixture) {
 	_, replacedErr := waitForReplaced()
 	hold.Remove()
 	replacedHold.Remove()
-	f.check(err)
-	f.native.ExpectContent("file", "content")
+	f.native.ExpectError("the restore whose response was lost", err, object.ErrInternal)
+	f.store.ExpectContent("file", "content")
 	f.native.ExpectError("the restore whose result was replaced", replacedErr, object.ErrInternal)
 	f.store.ExpectContent(replacedKey, "CONTENT")
 }

@@ -99,6 +99,9 @@ func (c *connection) confirmUntilDone(ctx context.Context, call *Call, confirmat
 	}
 }
 
+// GetCause returns, after Stream has returned object.ErrInternal, the server's error, or else ctx.Err() or ErrDisconnected.
+func (c *Call) GetCause(ctx context.Context) error { return preferContextError(ctx, c.err) }
+
 func preferContextError(ctx context.Context, err error) error {
 	if ctx.Err() != nil && errors.Is(err, ErrDisconnected) {
 		return ctx.Err()

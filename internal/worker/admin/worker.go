@@ -99,7 +99,10 @@ func (w *Worker) Register() {
 	native.RegisterMethod(w.Server, usageCall, auth.Read, w.getUsage)
 	w.Server.RegisterHolds(w.CertificateExpiry)
 	native.RegisterMethod(w.Server, pathStatusCall, auth.Read, w.getPathStatus)
-	native.RegisterMethod(w.Server, confirmStoppedCall, auth.Write, func(context.Context, *auth.Key, struct{}) (_ struct{}, err error) {
+	native.RegisterMutation(w.Server, confirmStoppedCall, auth.Write, func(ctx context.Context, _ *auth.Key, mutation native.Mutation[struct{}]) (_ struct{}, err error) {
+		if err := object.ConfirmClient(ctx, mutation.Confirmer); err != nil { // The operator's statement can be false in a later outage.
+			return struct{}{}, err
+		}
 		err = object.ErrUnavailable.Withf("worker %s is not in the ring", w.ID)
 		w.Runtime.Inspect(func(n *node.Node) {
 			if n.Membership.ConfirmStopped() {
@@ -178,7 +181,7 @@ const confirmStoppedCall = "confirm-stopped"
 
 // ConfirmStopped is membership.Machine.ConfirmStopped. It needs write access to every bucket.
 func ConfirmStopped(ctx context.Context, worker *native.Remote) error {
-	_, err := native.CallMethod[struct{}](ctx, worker, confirmStoppedCall, struct{}{})
+	_, err := native.CallMutation[struct{}](ctx, worker, confirmStoppedCall, struct{}{})
 	return err
 }
 

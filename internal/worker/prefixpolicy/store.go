@@ -69,7 +69,13 @@ func (s *Store) Refresh(ctx context.Context) error {
 // Update applies edit to the store's Document, and writes the result if it differs. It can call edit several times, also on
 // a Document that an earlier attempt has written, so edit must be idempotent. Its timeout includes the wait for other calls.
 func (s *Store) Update(ctx context.Context, edit func(*Document) error) error {
-	return s.runWithRetries(ctx, func(ctx context.Context) error { return s.tryUpdate(ctx, edit) })
+	return s.runWithRetries(ctx, func(ctx context.Context) error { return s.tryUpdate(ctx, nil, edit) })
+}
+
+// UpdateForClient is Update for a client's call, which confirmer confirms between each read and its write. It also writes a
+// result that does not differ, so that the store rejects the writes of earlier calls that are still in transit.
+func (s *Store) UpdateForClient(ctx context.Context, confirmer object.Confirmer, edit func(*Document) error) error {
+	return s.runWithRetries(ctx, func(ctx context.Context) error { return s.tryUpdate(ctx, confirmer, edit) })
 }
 
 func (s *Store) runWithRetries(ctx context.Context, run func(context.Context) error) error {
@@ -105,14 +111,20 @@ func IsTransient(err error) bool {
 	return hasLostRace || failure.Status >= http.StatusInternalServerError
 }
 
-func (s *Store) tryUpdate(ctx context.Context, edit func(*Document) error) error {
+// tryUpdate takes a nil confirmer if no client has asked for the change.
+func (s *Store) tryUpdate(ctx context.Context, confirmer object.Confirmer, edit func(*Document) error) error {
 	if err := s.read(ctx); err != nil {
 		return err
 	}
 	previous := s.latest.Load()
 	next := previous.clone()
-	if err := edit(&next); err != nil || reflect.DeepEqual(next, previous.clone()) {
+	if err := edit(&next); err != nil || (confirmer == nil && reflect.DeepEqual(next, previous.clone())) {
 		return err
+	}
+	if confirmer != nil {
+		if err := object.ConfirmClient(ctx, confirmer); err != nil {
+			return err
+		}
 	}
 	next.FormatVersion, next.Version = FormatVersion, next.Version+1
 	data, err := json.Marshal(next)

@@ -247,3 +247,22 @@ func TestDamagedPinsFileStays(t *testing.T) {
 		t.Errorf("the import returned %v after %d writes, expected an error and none", err, objects.writeCount)
 	}
 }
+
+// The first call's client has given up while its write is in transit. The second call finds nothing to change.
+func TestChangeWithoutEffectFencesAnEarlierWrite(t *testing.T) {
+	objects := new(controlObject)
+	setPinnedForClient := func(ctx context.Context, isPinned bool) error {
+		return NewStore(objects).UpdateForClient(ctx, object.LocalCaller, func(d *Document) error { return d.SetPinned([]object.Path{"bucket/a/"}, isPinned) })
+	}
+	check(t, setPinnedForClient(t.Context(), true))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	objects.beforeWrite = func() {
+		cancel()
+		check(t, setPinnedForClient(t.Context(), true))
+	}
+	if err := setPinnedForClient(ctx, false); err == nil {
+		t.Error("the abandoned call succeeded")
+	}
+	expectPins(t, objects, "bucket/a/")
+}

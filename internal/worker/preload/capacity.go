@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
@@ -70,11 +71,12 @@ func (s *Service) followRingPeriodically(ctx context.Context) {
 	}
 }
 
-func (s *Service) serveSetCapacity(ctx context.Context, caller *auth.Key, change CapacityChange) (result CapacityResult, err error) {
+func (s *Service) serveSetCapacity(ctx context.Context, caller *auth.Key, mutation native.Mutation[CapacityChange]) (result CapacityResult, err error) {
+	change := mutation.Request
 	if err := authorizeRuleChange(caller, change.Prefix); err != nil {
 		return result, err
 	}
-	if err := s.pins.policy.Update(ctx, func(document *prefixpolicy.Document) error {
+	if err := s.pins.policy.UpdateForClient(ctx, mutation.Confirmer, func(document *prefixpolicy.Document) error {
 		return document.SetCapacity(change.Prefix, change.Quota, change.Reserve)
 	}); err != nil {
 		return result, err
@@ -98,7 +100,7 @@ func (s *Service) serveListCapacity(ctx context.Context, caller *auth.Key, _ str
 
 // SetCapacity returns once every member has applied change. It needs write access to every bucket.
 func SetCapacity(ctx context.Context, workers *router.Router, change CapacityChange) (CapacityResult, error) {
-	return callAnyWorker[CapacityResult](ctx, workers, setCapacityCall, change)
+	return changePolicy[CapacityResult](ctx, workers, setCapacityCall, change)
 }
 
 // ListCapacity returns the rules that concern the caller, in the order of their prefixes.

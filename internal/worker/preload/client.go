@@ -54,7 +54,7 @@ func toObjectError(err error) *object.Error {
 
 func isRetryable(err error) bool {
 	return errors.Is(err, rpc.ErrDisconnected) || errors.Is(err, errUnreachable) || errors.Is(err, rpc.ErrOverloaded) ||
-		errors.Is(err, object.ErrNotOwner) || errors.Is(err, object.ErrThrottled)
+		errors.Is(err, object.ErrNotOwner) || errors.Is(err, object.ErrThrottled) || errors.Is(err, native.ErrDraining)
 }
 
 // waitForNewRing gives the router retryInterval to refresh its ring.
@@ -115,12 +115,20 @@ func collectUsage(
 	return results, err
 }
 
-func callAnyWorker[Response any](
-	ctx context.Context, workers *router.Router, name string, request any,
+func callAnyWorker[Response any](ctx context.Context, workers *router.Router, name string, request any) (Response, error) {
+	return callRandomMember(ctx, workers, name, request, native.CallMethod[Response])
+}
+
+// changePolicy repeats a lost call too, because its success fences the earlier attempts: see prefixpolicy.Store.UpdateForClient.
+func changePolicy[Response any](ctx context.Context, workers *router.Router, name string, request any) (Response, error) {
+	return callRandomMember(ctx, workers, name, request, native.CallFencingMutation[Response])
+}
+
+func callRandomMember[Response any](
+	ctx context.Context, workers *router.Router, name string, request any, call func(context.Context, *native.Remote, string, any) (Response, error),
 ) (response Response, err error) {
 	err = callWithRetries(ctx, workers, func(members []ring.Member) (err error) {
-		response, err = native.CallMethod[Response](ctx, workers.GetRemote(members[rand.N(len(members))].Address),
-			name, request)
+		response, err = call(ctx, workers.GetRemote(members[rand.N(len(members))].Address), name, request)
 		return err
 	})
 	return response, err
@@ -131,7 +139,7 @@ func SetPinned(ctx context.Context, workers *router.Router, prefixes []object.Pa
 	if len(prefixes) > prefixpolicy.MaxPinCount {
 		return object.ErrInvalidArgument.Withf("%d prefixes were given, the limit is %d", len(prefixes), prefixpolicy.MaxPinCount)
 	}
-	_, err := callAnyWorker[struct{}](ctx, workers, pinCall, pinRequest{prefixes, isPinned})
+	_, err := changePolicy[struct{}](ctx, workers, pinCall, pinRequest{prefixes, isPinned})
 	return err
 }
 

@@ -95,14 +95,15 @@ func isRuleVisible(caller *auth.Key, prefix object.Path) bool {
 	return containsGrant || caller.Allows(auth.Read, prefix)
 }
 
-func (s *Service) serveSetFreshness(ctx context.Context, caller *auth.Key, request freshnessRequest) (struct{}, error) {
+func (s *Service) serveSetFreshness(ctx context.Context, caller *auth.Key, mutation native.Mutation[freshnessRequest]) (struct{}, error) {
+	request := mutation.Request
 	err := authorizeRuleChange(caller, request.Prefix)
 	if err == nil && request.Rule != nil {
 		request.Rule.Prefix = request.Prefix
 		err = request.Rule.Validate()
 	}
 	if err == nil {
-		err = s.pins.policy.Update(ctx, func(document *prefixpolicy.Document) error {
+		err = s.pins.policy.UpdateForClient(ctx, mutation.Confirmer, func(document *prefixpolicy.Document) error {
 			return document.SetFreshness(request.Prefix, request.Rule, s.pins.protocol.GetPolicy())
 		})
 	}
@@ -140,7 +141,7 @@ func (s *Service) serveListFreshness(ctx context.Context, caller *auth.Key, read
 }
 
 func (s *Service) registerFreshnessCalls(server *native.Server) {
-	native.RegisterMethod(server, setFreshnessCall, auth.Read, s.serveSetFreshness)
+	native.RegisterMutation(server, setFreshnessCall, auth.Read, s.serveSetFreshness)
 	native.RegisterMethod(server, listFreshnessCall, auth.Read, s.serveListFreshness)
 	native.RegisterMethod(server, native.FindImmutablePathCall, auth.Read, s.serveFindImmutablePath)
 }
@@ -148,7 +149,7 @@ func (s *Service) registerFreshnessCalls(server *native.Server) {
 // SetFreshness gives prefix the rule, or removes its rule if that is nil. It returns once no worker can answer under the
 // earlier rules or still waits for a write that an immutable rule forbids. It needs write access to every bucket.
 func SetFreshness(ctx context.Context, workers *router.Router, prefix object.Path, rule *freshness.Rule) error {
-	_, err := callAnyWorker[struct{}](ctx, workers, setFreshnessCall, freshnessRequest{prefix, rule})
+	_, err := changePolicy[struct{}](ctx, workers, setFreshnessCall, freshnessRequest{prefix, rule})
 	return err
 }
 

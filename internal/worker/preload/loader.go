@@ -154,7 +154,7 @@ func (p *pass) newQueue(ctx context.Context) *queue {
 func (q *queue) addPrefix(prefix object.Path) error {
 	isEmpty := true
 	for entry, err := range store.ListAll(q.ctx, q.Workers,
-		object.ListRequest{Prefix: prefix, MaxKeys: 8 * object.StorePageSize}) {
+		object.ListRequest{Prefix: prefix, MaxKeys: 8 * object.StorePageSize, IsInternal: true}) {
 		if err != nil {
 			return err
 		}

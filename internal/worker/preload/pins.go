@@ -111,7 +111,8 @@ type pinRequest struct {
 }
 
 // servePin returns once the store has the change, and every member has applied it.
-func (s *Service) servePin(ctx context.Context, caller *auth.Key, request pinRequest) (struct{}, error) {
+func (s *Service) servePin(ctx context.Context, caller *auth.Key, mutation native.Mutation[pinRequest]) (struct{}, error) {
+	request := mutation.Request
 	for _, prefix := range request.Prefixes {
 		if err := native.AuthorizePrefix(caller, auth.Read, prefix); err != nil {
 			return struct{}{}, err
@@ -123,7 +124,7 @@ func (s *Service) servePin(ctx context.Context, caller *auth.Key, request pinReq
 	edit := func(document *prefixpolicy.Document) error {
 		return document.SetPinned(request.Prefixes, request.IsPinned)
 	}
-	if err := s.pins.policy.Update(ctx, edit); err != nil {
+	if err := s.pins.policy.UpdateForClient(ctx, mutation.Confirmer, edit); err != nil {
 		return struct{}{}, err
 	}
 	_, err := s.refreshMembers(ctx)

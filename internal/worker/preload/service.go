@@ -66,10 +66,10 @@ func StartService(
 	native.RegisterMethod(server, loadCall, auth.Read, withDiskTimeout(s, s.serveLoad))
 	native.RegisterMethod(server, usageCall, auth.Read, withDiskTimeout(s, s.serveUsage))
 	native.RegisterMethod(server, evictCall, auth.Read, withDiskTimeout(s, s.serveEvict))
-	native.RegisterMethod(server, pinCall, auth.Read, withDiskTimeout(s, s.servePin))
+	native.RegisterMutation(server, pinCall, auth.Read, withDiskTimeout(s, s.servePin))
 	native.RegisterMethod(server, listPinsCall, auth.Read, s.serveListPins)
 	native.RegisterMethod(server, refreshPinsCall, native.PeerOnly, withDiskTimeout(s, s.serveRefreshPins))
-	native.RegisterMethod(server, setCapacityCall, auth.Read, withDiskTimeout(s, s.serveSetCapacity))
+	native.RegisterMutation(server, setCapacityCall, auth.Read, withDiskTimeout(s, s.serveSetCapacity))
 	native.RegisterMethod(server, listCapacityCall, auth.Read, s.serveListCapacity)
 	s.registerFreshnessCalls(server)
 	var ctx context.Context

@@ -19,10 +19,11 @@ const defaultMaxPageSize = 1000
 // Register adds the calls of t to server. Any worker serves them.
 func (t *Trash) Register(server *native.Server, writer *writethrough.Writer) {
 	native.RegisterMethod(server, native.ListTrashCall, auth.Read, t.listPage)
-	native.RegisterMethod(server, native.PurgeTrashCall, auth.Read, t.purgePage)
-	native.RegisterMethod(server, native.RestoreTrashCall, auth.Read,
-		func(ctx context.Context, caller *auth.Key, request native.RestoreRequest) (object.ETag, error) {
-			return t.forCaller(caller.GetCaller()).restore(ctx, writer.ForCaller(caller.GetCaller()), caller, request)
+	native.RegisterMethod(server, native.WaitForTrashCopiesCall, auth.Read, t.waitForCopies)
+	native.RegisterMutation(server, native.PurgeTrashCall, auth.Read, t.servePurge)
+	native.RegisterMutation(server, native.RestoreTrashCall, auth.Read,
+		func(ctx context.Context, caller *auth.Key, mutation native.Mutation[native.RestoreRequest]) (object.ETag, error) {
+			return t.forCaller(caller.GetCaller()).restore(ctx, writer.ForCaller(caller.GetCaller()), caller, mutation.Request, mutation.Confirmer)
 		})
 }
 
@@ -30,15 +31,24 @@ func (t *Trash) listPage(ctx context.Context, caller *auth.Key, request native.T
 	return t.forCaller(caller.GetCaller()).visitPage(ctx, caller, request, func(storedObject) {})
 }
 
-func (t *Trash) purgePage(ctx context.Context, caller *auth.Key, request native.TrashPageRequest) (native.TrashPage, error) {
+// servePurge deletes only names that it has listed before a confirmation, so it never deletes a copy that starts after its client has returned.
+func (t *Trash) servePurge(ctx context.Context, caller *auth.Key, mutation native.Mutation[native.TrashPageRequest]) (native.TrashPage, error) {
 	t = t.forCaller(caller.GetCaller())
+	request := mutation.Request
+	var copies []storedObject
+	page, err := t.visitPage(ctx, caller, request, func(stored storedObject) { copies = append(copies, stored) })
+	if len(copies) > 0 {
+		if err := object.ConfirmClient(ctx, mutation.Confirmer); err != nil {
+			return native.TrashPage{}, err
+		}
+	}
 	var deletes errgroup.Group
 	deletes.SetLimit(deleteConcurrency)
-	page, err := t.visitPage(ctx, caller, request, func(stored storedObject) {
+	for _, stored := range copies {
 		deletes.Go(func() error { return t.removeCopy(ctx, stored, causePurged) })
-	})
+	}
 	if err = errors.Join(err, deletes.Wait()); err == nil && page.Next == nil {
-		err = t.purgeRemains(ctx, caller, request)
+		err = t.purgeRemains(ctx, caller, request, mutation.Confirmer)
 	}
 	if len(page.Entries) > 0 {
 		t.config.Logger.Info("purged copies from the trash",

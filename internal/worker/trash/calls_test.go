@@ -164,32 +164,6 @@ func TestRestoreIsConditional(t *testing.T) {
 	f.expectCopies("deleted:complete", "replaced:partial", "replaced:later")
 }
 
-func TestRepeatedRestoreRecognizesOnlyItsOwnResult(t *testing.T) {
-	f := newFixture(t)
-	for name, content := range map[object.Path]string{"whole": "content", "parts": strings.Repeat("p", testPartSize+1)} {
-		f.putAndDelete(testBucket+name, content)
-		entry := f.list(testBucket + name)[0]
-		request := native.RestoreRequest{Path: entry.Path, ID: entry.ID, Destination: testPath + name}
-		restore := func() (object.ETag, error) { return f.restore(t.Context(), f.writer, administrator, request) }
-		restored, err := restore()
-		f.check(err)
-		_, err = restore()
-		f.expectError(err, object.ErrPreconditionFailed, "")
-
-		request.IsRepeated = true
-		expectRecognized := func(expected object.ETag) {
-			if etag, err := restore(); err != nil || etag != expected {
-				t.Errorf("the repeated restore of %s returned %s and %v, expected %s", name, etag, err, expected)
-			}
-		}
-		expectRecognized(restored)
-		expectRecognized(f.putDirectly(request.Destination, content)) // The ETag of "parts" changes.
-		f.putDirectly(request.Destination, strings.ToUpper(content))
-		_, err = restore()
-		f.expectError(err, object.ErrPreconditionFailed, "")
-	}
-}
-
 func TestPurgeAbortsTheUploadsOfItsPrefix(t *testing.T) {
 	f := newFixture(t)
 	for _, path := range []object.Path{testPath, testPath + "-other"} {

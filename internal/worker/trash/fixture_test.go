@@ -187,6 +187,10 @@ func (f *fixture) readStored(path object.Path) string {
 
 type pageCall func(context.Context, *auth.Key, native.TrashPageRequest) (native.TrashPage, error)
 
+func (f *fixture) purgePage(ctx context.Context, caller *auth.Key, request native.TrashPageRequest) (native.TrashPage, error) {
+	return f.servePurge(ctx, caller, native.Mutation[native.TrashPageRequest]{Request: request, Confirmer: object.LocalCaller})
+}
+
 func (f *fixture) readAllPages(call pageCall, caller *auth.Key, prefix object.Path) (entries []native.TrashEntry, err error) {
 	for shardIndex := range native.TrashShardCount {
 		for cursor := new(native.TrashCursor); cursor != nil; {
@@ -209,7 +213,8 @@ func (f *fixture) list(prefix object.Path) []native.TrashEntry {
 }
 
 func (f *fixture) restoreTo(caller *auth.Key, entry native.TrashEntry, destination object.Path, replaced object.ETag) error {
-	_, err := f.restore(f.t.Context(), f.writer, caller, native.RestoreRequest{Path: entry.Path, ID: entry.ID, Destination: destination, ReplacedETag: replaced})
+	request := native.RestoreRequest{Path: entry.Path, ID: entry.ID, Destination: destination, ReplacedETag: replaced}
+	_, err := f.restore(f.t.Context(), f.writer, caller, request, object.LocalCaller)
 	return err
 }
 

@@ -12,22 +12,22 @@ import (
 )
 
 // purgeRemains follows the purge of the listed copies of a shard. It removes whatever else has a selected name or its bytes, or fails.
-func (t *Trash) purgeRemains(ctx context.Context, caller *auth.Key, request native.TrashPageRequest) (err error) {
+func (t *Trash) purgeRemains(ctx context.Context, caller *auth.Key, request native.TrashPageRequest, confirmer object.Confirmer) (err error) {
 	for _, location := range t.listLocations(request.Prefix.Bucket()) {
 		s := getShard(location, request.ShardIndex)
 		if s.canEmbed(request.Prefix) { // A copy in progress fails, and so does its mutation.
-			err = cmp.Or(err, t.abortUploads(ctx, object.Path(s)+request.Prefix, func(upload object.PendingUpload) bool {
+			err = cmp.Or(err, t.abortUploads(ctx, object.Path(s)+request.Prefix, confirmer, func(upload object.PendingUpload) bool {
 				stored, ok := s.parseName(upload.Path, object.Fingerprint{})
 				return ok && isSelected(caller, &request, s.getEmbeddedPath(stored))
 			}))
 		}
-		err = cmp.Or(err, t.purgeRecords(ctx, caller, &request, s), t.checkVersions(ctx, caller, &request, location))
+		err = cmp.Or(err, t.purgeRecords(ctx, caller, &request, s, confirmer), t.checkVersions(ctx, caller, &request, location))
 	}
 	return err
 }
 
 // purgeRecords removes the selected records that have no copy, because that has failed or is unfinished.
-func (t *Trash) purgeRecords(ctx context.Context, caller *auth.Key, request *native.TrashPageRequest, s shard) error {
+func (t *Trash) purgeRecords(ctx context.Context, caller *auth.Key, request *native.TrashPageRequest, s shard, confirmer object.Confirmer) error {
 	var previous storedObject
 	for stored, err := range t.newLister().listObjects(ctx, s, s.getHashedPrefix(request.Prefix.Bucket()), "") {
 		if err != nil {
@@ -40,7 +40,10 @@ func (t *Trash) purgeRecords(ctx context.Context, caller *auth.Key, request *nat
 		}
 		path, err := t.readRecord(ctx, name)
 		if err == nil && isSelected(caller, request, path) {
-			if err = t.abortUploads(ctx, name, func(upload object.PendingUpload) bool { return upload.Path == name }); err == nil {
+			if err = object.ConfirmClient(ctx, confirmer); err == nil {
+				err = t.abortUploads(ctx, name, object.LocalCaller, func(upload object.PendingUpload) bool { return upload.Path == name })
+			}
+			if err == nil {
 				err = t.deleteCopy(ctx, name, true)
 			}
 		}

@@ -3,9 +3,7 @@ package trash
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
-	"io"
 
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/native"
@@ -25,7 +23,9 @@ type Writer interface {
 }
 
 // restore leaves the copy in the trash. The caller needs a write grant on its path too: a delete has revoked readers' access.
-func (t *Trash) restore(ctx context.Context, writer Writer, caller *auth.Key, request native.RestoreRequest) (object.ETag, error) {
+func (t *Trash) restore(
+	ctx context.Context, writer Writer, caller *auth.Key, request native.RestoreRequest, confirmer object.Confirmer,
+) (object.ETag, error) {
 	if err := cmp.Or(native.AuthorizeObject(caller, auth.Write, request.Path),
 		native.AuthorizeObject(caller, auth.Write, request.Destination)); err != nil {
 		return object.ETag{}, err
@@ -34,12 +34,7 @@ func (t *Trash) restore(ctx context.Context, writer Writer, caller *auth.Key, re
 	if err != nil {
 		return object.ETag{}, err
 	}
-	etag, err := t.replaceDestination(ctx, writer, request, source)
-	if request.IsRepeated && errors.Is(err, object.ErrPreconditionFailed) {
-		if restored, compareErr := t.findEqualVersion(ctx, request.Destination, source); compareErr != nil || !restored.IsZero() {
-			etag, err = restored, compareErr
-		}
-	}
+	etag, err := t.replaceDestination(ctx, writer, request, source, confirmer)
 	if err == nil {
 		t.config.Logger.Info("restored a copy from the trash",
 			"path", "s3://"+string(request.Path), "id", request.ID, "destination", "s3://"+string(request.Destination), "key_id", caller.ID)
@@ -47,53 +42,20 @@ func (t *Trash) restore(ctx context.Context, writer Writer, caller *auth.Key, re
 	return etag, err
 }
 
-func (t *Trash) replaceDestination(ctx context.Context, writer Writer, request native.RestoreRequest, source sourceVersion) (object.ETag, error) {
+func (t *Trash) replaceDestination(
+	ctx context.Context, writer Writer, request native.RestoreRequest, source sourceVersion, confirmer object.Confirmer,
+) (object.ETag, error) {
 	switch current, err := t.config.VisibleStore.Head(ctx, request.Destination); {
 	case err != nil && !errors.Is(err, object.ErrNotFound):
 		return object.ETag{}, err
 	case current.ETag != request.ReplacedETag:
 		return object.ETag{}, object.ErrPreconditionFailed.Withf("s3://%s has ETag %q, expected %q", request.Destination, current.ETag, request.ReplacedETag)
 	}
-	options := object.MutationOptions{Conditions: object.WriteConditions{IfNoneMatch: "*"}, Confirmer: object.LocalCaller}
+	options := object.MutationOptions{Conditions: object.WriteConditions{IfNoneMatch: "*"}, Confirmer: confirmer}
 	if !request.ReplacedETag.IsZero() {
 		options.Conditions, options.Retention = object.WriteConditions{IfMatch: request.ReplacedETag.Quoted()}, object.RetainReplaced
 	}
 	return t.copyOut(ctx, writer, request.Destination, source, options)
-}
-
-// findEqualVersion returns the ETag of destination if it has the bytes and the attributes of source, and otherwise zero.
-// A copy in parts or with a KMS key has another ETag than its source, so both are then read.
-func (t *Trash) findEqualVersion(ctx context.Context, destination object.Path, source sourceVersion) (object.ETag, error) {
-	current, err := t.config.VisibleStore.Head(ctx, destination)
-	if err != nil || current.Size != source.Size || current.Attributes.WithoutStoreHeaders() != source.Attributes.WithoutStoreHeaders() {
-		return object.ETag{}, err
-	}
-	if current.ETag == source.ETag {
-		return current.ETag, nil
-	}
-	expected, err := t.computeDigest(ctx, source.path, source.ETag)
-	if err != nil {
-		return object.ETag{}, err
-	}
-	if actual, err := t.computeDigest(ctx, destination, current.ETag); err != nil || actual != expected {
-		return object.ETag{}, err
-	}
-	return current.ETag, nil
-}
-
-// computeDigest returns the SHA-256 of the version etag of path.
-func (t *Trash) computeDigest(ctx context.Context, path object.Path, etag object.ETag) (string, error) {
-	if err := t.waitForRateLimit(ctx, path); err != nil {
-		return "", err
-	}
-	result, err := t.config.Store.Get(ctx, path, object.GetOptions{Conditions: object.ReadConditions{IfMatch: etag.Quoted()}})
-	if err != nil {
-		return "", err
-	}
-	defer result.Body.Close()
-	digest := sha256.New()
-	_, err = io.Copy(digest, result.Body)
-	return string(digest.Sum(nil)), err
 }
 
 func (t *Trash) findCopy(ctx context.Context, path object.Path, id string) (sourceVersion, error) {

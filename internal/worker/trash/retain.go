@@ -215,6 +215,7 @@ func (t *Trash) sendCopy(ctx context.Context, task *copyTask) (etag object.ETag,
 		return t.copyInParts(ctx, task.name, source, func(upload object.Upload, parts []object.Part) (etag object.ETag, err error) {
 			err = t.sendLimited(ctx, task.name, func() (err error) {
 				etag, err = t.config.Store.CompleteUpload(ctx, upload, parts, object.MutationOptions{})
+				t.recordOutcome(task.Path, err)
 				return err
 			})
 			if errors.Is(err, object.ErrNoSuchUpload) { // An attempt whose response was lost can have completed it.
@@ -227,6 +228,7 @@ func (t *Trash) sendCopy(ctx context.Context, task *copyTask) (etag object.ETag,
 	}
 	err = t.sendWithRetries(ctx, task.name, func() (err error) {
 		etag, err = t.copyWhole(ctx, task.name, source, object.WriteConditions{})
+		t.recordOutcome(task.Path, err)
 		return err
 	})
 	return etag, err

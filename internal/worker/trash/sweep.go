@@ -65,7 +65,7 @@ func (t *Trash) sweepShard(ctx context.Context, s shard) error {
 		previous = stored
 	}
 	oldest := getStoreTime(lister.date).Add(-maxUploadAge)
-	return errors.Join(deletes.Wait(), t.abortUploads(ctx, object.Path(s), func(upload object.PendingUpload) bool {
+	return errors.Join(deletes.Wait(), t.abortUploads(ctx, object.Path(s), object.LocalCaller, func(upload object.PendingUpload) bool {
 		return upload.InitiatedAt.Before(oldest)
 	}))
 }
@@ -83,7 +83,7 @@ func (t *Trash) removeCopy(ctx context.Context, stored storedObject, cause strin
 }
 
 // abortUploads deletes the parts of the selected multipart copies under prefix.
-func (t *Trash) abortUploads(ctx context.Context, prefix object.Path, isSelected func(object.PendingUpload) bool) error {
+func (t *Trash) abortUploads(ctx context.Context, prefix object.Path, confirmer object.Confirmer, isSelected func(object.PendingUpload) bool) error {
 	if err := t.waitForRateLimit(ctx, prefix); err != nil {
 		return err
 	}
@@ -93,6 +93,9 @@ func (t *Trash) abortUploads(ctx context.Context, prefix object.Path, isSelected
 	}
 	for _, upload := range uploads {
 		if isSelected(upload) {
+			if err := object.ConfirmClient(ctx, confirmer); err != nil {
+				return err
+			}
 			abortErr := t.sendLimited(ctx, prefix, func() error { return t.config.Store.AbortUpload(ctx, upload.Upload) })
 			if !errors.Is(abortErr, object.ErrNoSuchUpload) {
 				err = cmp.Or(err, abortErr)

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/system/recentmap"
@@ -79,6 +80,8 @@ type trashState struct {
 	// A copy stays in runningCopies until its end: a request that did not find it would start another, at each repetition.
 	runningCopies map[copyKey]*copyTask
 	endedCopies   *recentmap.Map[copyKey, *copyTask]
+	// unansweredCopies has, by path, until when the store can still apply a request of a copy. The key "" stands for all paths.
+	unansweredCopies map[object.Path]clock.Time
 }
 
 // New returns a Trash. It sends no request before Start or Retain.
@@ -88,6 +91,7 @@ func New(config Config) *Trash {
 		controlLimiter: rate.NewLimiter(maxControlRate, maxControlRate), metrics: newMetrics(),
 		maxWait: defaultMaxWait, minPartSize: object.MinCopyPartSize, maxPageSize: defaultMaxPageSize,
 		runningCopies: map[copyKey]*copyTask{}, endedCopies: recentmap.New[copyKey, *copyTask](recentCopyCount),
+		unansweredCopies: map[object.Path]clock.Time{},
 	}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t

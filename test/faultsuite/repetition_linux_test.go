@@ -15,7 +15,6 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/netproxy"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
@@ -81,19 +80,18 @@ func (f *repetitionFixture) deleteDirectWrite(key string) {
 	f.check(f.client.Delete(f.t.Context(), f.direct.Path(key)))
 }
 
-// holdsAfterReconnect reports whether condition is true throughout firstAttemptTimeout.
-func holdsAfterReconnect(condition func() bool) bool {
+// expectAfterReconnect fails unless condition is true throughout firstAttemptTimeout.
+func (f *repetitionFixture) expectAfterReconnect(condition func() bool, promise string) {
 	for deadline := time.Now().Add(firstAttemptTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		if !condition() {
-			return false
+			f.t.Fatalf("expected that %s", promise)
 		}
 	}
-	return true
 }
 
 const trashPrefix = localcluster.ControlBucket + "/" + object.TrashDirectory + "/"
 
-func TestKnownIssueRepeatedPurgeDeletesLaterCopies(t *testing.T) {
+func TestRepeatedPurgeSparesLaterCopies(t *testing.T) {
 	f := newRepetitionFixture(t)
 	directory, path := f.direct.Path("d/"), f.direct.Path("d/file")
 	worker := f.findOwner(native.GetTrashShardKey(native.GetTrashShard(path)))
@@ -105,14 +103,14 @@ func TestKnownIssueRepeatedPurgeDeletesLaterCopies(t *testing.T) {
 	f.check(err)
 	f.deleteDirectWrite(path.Key())
 	reconnectStore()
-	knownissue.Check(t, holdsAfterReconnect(func() bool {
+	f.expectAfterReconnect(func() bool {
 		entries, err := f.client.ListTrash(t.Context(), directory)
 		f.check(err)
 		return len(entries) == 1
-	}), "a purge deletes no copy that is made after it has returned")
+	}, "a purge deletes no copy that is made after it has returned")
 }
 
-func TestKnownIssueRepeatedRestoreUndoesLaterDelete(t *testing.T) {
+func TestRepeatedRestoreSparesLaterDelete(t *testing.T) {
 	f := newRepetitionFixture(t)
 	path := f.direct.Path("d/file")
 	f.deleteDirectWrite(path.Key())
@@ -124,13 +122,13 @@ func TestKnownIssueRepeatedRestoreUndoesLaterDelete(t *testing.T) {
 	f.check(err)
 	f.check(f.client.Delete(t.Context(), path))
 	reconnectStore()
-	knownissue.Check(t, holdsAfterReconnect(func() bool {
+	f.expectAfterReconnect(func() bool {
 		_, err := f.direct.Backend.Head(t.Context(), path)
 		return err != nil
-	}), "a file that is deleted after its restore has returned stays absent")
+	}, "a file that is deleted after its restore has returned stays absent")
 }
 
-func TestKnownIssueRepeatedRuleChangeUndoesLaterOne(t *testing.T) {
+func TestRepeatedRuleChangeSparesLaterOne(t *testing.T) {
 	f := newRepetitionFixture(t)
 	rules := f.workload.Rules.(preload.RuleClient)
 	// Each call goes to a random worker. The isolated one gets none of 40 in one run of ten million.
@@ -148,9 +146,9 @@ func TestKnownIssueRepeatedRuleChangeUndoesLaterOne(t *testing.T) {
 	f.check(err)
 	f.check(setRules(0))
 	reconnectStore()
-	knownissue.Check(t, holdsAfterReconnect(func() bool {
+	f.expectAfterReconnect(func() bool {
 		listed, err := rules.ListRules(t.Context())
 		f.check(err)
 		return !slices.ContainsFunc(listed, func(rule freshness.Rule) bool { return !rule.IsStrict() })
-	}), "a rule stays in force until a later call changes it")
+	}, "a rule stays in force until a later call changes it")
 }
