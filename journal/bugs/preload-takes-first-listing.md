@@ -1,9 +1,13 @@
 # A preload uses up a directory's first listing
 
-**Found by** the tester of the core. It is open.
+**Found by** the tester of the core.
 
 **How it showed.** `ringcache pin` ran on an output directory during a direct upload of 10 files. A job's first recursive listing after the upload had one. With `--no-preload` it had all.
 
 **Cause.** The loader's listing in `queue.addPrefix` lacks `IsInternal`, so it counts as a client's first listing (R13), although no user sees its entries.
 
-**Test.** `TestKnownIssuePreloadTakesFirstListing`.
+**Fix.** That listing is internal, as the search for deleted pinned objects already was.
+
+**Test.** `TestPreloadLeavesFirstListing` fails without it.
+
+**Cost.** An internal listing can come from the cache, so `preload` and `pin` can omit a file that was written directly within the staleness bound. They load no wrong bytes.
