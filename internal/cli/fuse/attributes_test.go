@@ -24,6 +24,9 @@ func (f fixture) getModificationTime(key string) time.Time {
 	return info.ModTime()
 }
 
+// waitForNextSecond gives the following writes a later Last-Modified than the preceding ones.
+func waitForNextSecond() { time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) }
+
 func testDirectoryTimes(f fixture) {
 	for _, script := range []string{"mkdir d", "echo > d/f", "mv d/f d/g", "mv d/g g", "mv g d/g", "rm d/g", "mkdir d/e", "rmdir d/e"} {
 		startedAt := time.Now()
@@ -33,10 +36,13 @@ func testDirectoryTimes(f fixture) {
 		}
 	}
 	f.runShell("echo > d/f; mkdir d/e")
+	f.runShell("echo a > d/f; echo b >> d/f")
 	expected := f.getModificationTime("d")
+	waitForNextSecond()
 	f.runShell("mkdir -p renamed/e; rm -r renamed")
-	f.runShell("echo a > d/f; echo b >> d/f; cat d/f; ls d; echo > d/e/f")
+	f.runShell("cat d/f; ls d; echo > d/e/f")
 	expectedInner := f.getModificationTime("d/e")
+	waitForNextSecond()
 	f.runShell("mv d renamed")
 	f.checkEqual("the time of a renamed subdirectory", f.getModificationTime("renamed/e").String(), expectedInner.String())
 	f.checkEqual("the time after no change of its entries", f.getModificationTime("renamed").String(), expected.String())
@@ -81,7 +87,7 @@ func testTimeOfDirectoryChangedElsewhere(f fixture) {
 		shouldAdvance bool
 	}{
 		{func() {}, false},
-		{func() { f.put("old/f", []byte("overwritten")) }, false},
+		{func() { f.put("old/f", []byte("overwritten")) }, true},
 		{func() { f.put("old/g", nil) }, true},
 		{func() { f.put("old/h", nil) }, true},
 		{func() { f.put("old/d/f", nil) }, true},
@@ -90,7 +96,7 @@ func testTimeOfDirectoryChangedElsewhere(f fixture) {
 		{func() { remove("old/h"); f.put("old/i", nil) }, true},
 	} {
 		step.change()
-		current := checkTime("old", index >= 2)
+		current := checkTime("old", index >= 1)
 		if current.After(previous) != step.shouldAdvance {
 			f.Fatalf("after step %d the time went from %v to %v, expected that it advances: %t", index, previous, current, step.shouldAdvance)
 		}

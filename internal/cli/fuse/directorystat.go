@@ -17,7 +17,7 @@ import (
 const (
 	// maxComparedEntries limits the stat of a directory to ten pages of its listing.
 	maxComparedEntries = 10*object.StorePageSize - 1
-	// maxDatedSubdirectories limits the further listings of a stat that finds other subdirectories.
+	// maxDatedSubdirectories limits the further listings of a stat.
 	maxDatedSubdirectories = 64
 	// overflowRecheckDelay is how long the stats of a directory above maxComparedEntries read only its first page.
 	overflowRecheckDelay = time.Minute
@@ -72,17 +72,15 @@ func (f *fileSystem) compareEntries(ctx context.Context, directory object.Path) 
 	if err != nil {
 		return false, err
 	}
-	var subdirectoriesAt int64
-	hasDeniedSubdirectory := record.hasDeniedSubdirectory
-	if record.entries == nil || record.entries.subdirectoryHash != entries.subdirectoryHash {
-		subdirectoriesAt, err = f.dateSubdirectories(ctx, subdirectories[:min(len(subdirectories), maxDatedSubdirectories)])
-		if hasDeniedSubdirectory = errors.Is(err, object.ErrAccessDenied); err != nil && !hasDeniedSubdirectory {
-			return false, err
-		}
+	// Equal names do not show that the subdirectories are those of the last stat.
+	subdirectoriesAt, err := f.dateSubdirectories(ctx, subdirectories[:min(len(subdirectories), maxDatedSubdirectories)])
+	hasDeniedSubdirectory := errors.Is(err, object.ErrAccessDenied)
+	if err != nil && !hasDeniedSubdirectory {
+		return false, err
 	}
+	entries.newestAt = max(entries.newestAt, subdirectoriesAt)
 	f.directoryTimes.update(directory, func(record *directoryTime) {
-		record.recordEntries(entries, subdirectoriesAt, listedAt)
-		record.hasDeniedSubdirectory = hasDeniedSubdirectory
+		record.recordEntries(entries, listedAt)
 		if !isComplete && maxEntryCount == maxComparedEntries {
 			record.overflowedAt = time.Now().UnixNano()
 		}
@@ -134,18 +132,34 @@ func (f *fileSystem) dateSubdirectories(ctx context.Context, subdirectories []ob
 	return slices.Max(seconds) * int64(time.Second), err
 }
 
-// readFirstKeyTime returns the Last-Modified of the first key under directory, or 0 if there is none. The caller has not
-// named that directory, so its own listing must still be the first (P6).
+// readFirstKeyTime returns the Last-Modified of the key that dates directory, or 0 if there is none. While that key is unchanged,
+// the directory has not been replaced. Its stat is cached, unlike the listing of a new directory.
 func (f *fileSystem) readFirstKeyTime(ctx context.Context, directory object.Path) (int64, error) {
+	if known := f.directoryTimes.getFirstKey(directory); known.version.Exists() {
+		if version, _ := f.statFileContext(ctx, known.path); version == known.version {
+			return version.LastModified, nil
+		}
+	}
+	found, err := f.findFirstKey(ctx, directory)
+	if err == nil {
+		f.directoryTimes.setFirstKey(directory, found)
+	}
+	return found.version.LastModified, err
+}
+
+// findFirstKey returns a zero result for an empty directory. The caller has not named that directory, so its own listing must
+// still be the first (P6).
+func (f *fileSystem) findFirstKey(ctx context.Context, directory object.Path) (nodeKey, error) {
 	page, err := clientrouter.Get(f.Client).List(ctx, object.ListRequest{Prefix: directory, Delimiter: "/", MaxKeys: 1, IsInternal: true})
 	if err != nil {
-		return 0, err
+		return nodeKey{}, err
 	}
 	for entry := range page.Entries.All() {
+		path := object.NewPath(directory.Bucket(), entry.Key)
 		if entry.IsPrefix() {
-			return f.readFirstKeyTime(ctx, object.NewPath(directory.Bucket(), entry.Key))
+			return f.findFirstKey(ctx, path)
 		}
-		return entry.LastModified, nil
+		return nodeKey{path, entry.Fingerprint}, nil
 	}
-	return 0, nil
+	return nodeKey{}, nil
 }

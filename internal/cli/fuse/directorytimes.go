@@ -16,7 +16,7 @@ const directoryTimeCount = 1 << 16
 // entrySummary is what one listing shows of a directory. The hashes are sums over the names.
 type entrySummary struct {
 	fileHash, subdirectoryHash uint64
-	// newestAt is the latest Last-Modified, in Unix nanoseconds.
+	// newestAt is the latest Last-Modified of a file or of the first key of a subdirectory, in Unix nanoseconds.
 	newestAt int64
 }
 
@@ -30,8 +30,8 @@ type directoryTime struct {
 	listedAt int64
 	// overflowedAt is when a stat last found more than maxComparedEntries entries.
 	overflowedAt int64
-	// hasDeniedSubdirectory is set if the mount may not list one of the subdirectories in entries.
-	hasDeniedSubdirectory bool
+	// renamedAt is the store's time after this mount's rename of the directory, whose copies are no change of it, or 0.
+	renamedAt int64
 }
 
 // directoryTimes supplies the modification times of directories, which the store lacks. It outlives the kernel's inodes.
@@ -43,13 +43,28 @@ type directoryTimes struct {
 	mu        sync.Mutex
 	// byHash is indexed by the hash of the path.
 	byHash *recentmap.Map[uint64, directoryTime]
-	recent recentTimes
+	// firstKeyByHash has the key that dates each subdirectory for its parent.
+	firstKeyByHash *recentmap.Map[uint64, nodeKey]
+	recent         recentTimes
 }
 
 func newDirectoryTimes() *directoryTimes {
 	return &directoryTimes{
 		mountedAt: time.Now().Truncate(time.Second).UnixNano(), byHash: recentmap.New[uint64, directoryTime](directoryTimeCount),
+		firstKeyByHash: recentmap.New[uint64, nodeKey](directoryTimeCount),
 	}
+}
+
+func (t *directoryTimes) getFirstKey(directory object.Path) nodeKey {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.firstKeyByHash.Get(directory.Hash())
+}
+
+func (t *directoryTimes) setFirstKey(directory object.Path, key nodeKey) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.firstKeyByHash.Set(directory.Hash(), key)
 }
 
 func (t *directoryTimes) get(directory object.Path) directoryTime {
@@ -70,10 +85,9 @@ func (t *directoryTimes) update(directory object.Path, change func(*directoryTim
 	t.byHash.Set(directory.Hash(), record)
 }
 
-// getTime returns the time of the last known change of directory. One that precedes the mount is raised to just before its
-// start, since deletions can have followed it.
+// getTime returns the time of the last known change of directory.
 func (t *directoryTimes) getTime(directory object.Path) time.Time {
-	return time.Unix(0, raiseTime(cmp.Or(t.get(directory).modifiedAt, t.mountedAt), t.mountedAt))
+	return time.Unix(0, cmp.Or(t.get(directory).modifiedAt, t.mountedAt))
 }
 
 // getRecentTime is getTime for a directory that can have changed unnoticed at any time. It returns Unix nanoseconds.
@@ -90,36 +104,45 @@ func (t *directoryTimes) recordChange(directories ...object.Path) {
 	}
 }
 
-// recordEntries advances the time for what has changed since the last stat. subdirectoriesAt is a time at which all the
-// subdirectories existed, or 0 if they are those of that stat.
+// recordEntries advances the time to that of the newest entry, and for names that have changed since the last stat.
 //
 // A deletion leaves no time, and counts as made just after that stat. The present would put a finished checkpoint after
 // all that have followed it.
-func (r *directoryTime) recordEntries(entries entrySummary, subdirectoriesAt int64, listedAt time.Time) {
-	switch previous := r.entries; {
-	case previous == nil:
-		r.modifiedAt = max(r.modifiedAt, entries.newestAt, subdirectoriesAt)
-	case entries.subdirectoryHash != previous.subdirectoryHash, entries.fileHash != previous.fileHash:
-		r.modifiedAt = max(r.modifiedAt+1, r.listedAt, entries.newestAt, subdirectoriesAt)
+func (r *directoryTime) recordEntries(entries entrySummary, listedAt time.Time) {
+	if r.entries != nil && (entries.subdirectoryHash != r.entries.subdirectoryHash || entries.fileHash != r.entries.fileHash) {
+		r.modifiedAt = max(r.modifiedAt+1, r.listedAt)
 	}
+	r.recordWrite(entries.newestAt)
 	r.entries, r.listedAt = &entries, listedAt.UnixNano()
 }
 
-// moveDirectory gives destination the record of source, and likewise for the directories of the moved keys.
-func (t *directoryTimes) moveDirectory(source, destination object.Path, moved []transfer.Pair) {
+// recordWrite advances the time to the Last-Modified of an entry. The store cannot tell an overwrite from a replacement.
+func (r *directoryTime) recordWrite(writtenAt int64) {
+	if writtenAt > r.renamedAt {
+		r.modifiedAt = max(r.modifiedAt, writtenAt)
+	}
+}
+
+// moveDirectory gives destination the time that a stat of source would have returned before the rename, and likewise for
+// its subdirectories. moved is sorted by source. renamedAt is a time of the store's clock after the last copy.
+func (t *directoryTimes) moveDirectory(source, destination object.Path, moved []*transfer.Result, renamedAt time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	records := map[object.Path]directoryTime{source: t.getLocked(source)}
-	for _, pair := range moved {
-		// The suffix makes a directory's own key count as a file in it.
-		for directory := getParent(pair.Source + "_"); ; directory = getParent(directory) {
-			if _, isRecorded := records[directory]; isRecorded {
-				break
+	for _, result := range moved {
+		// The suffix makes a directory's own key count as a file in it. The first key of a directory also dates its parent.
+		for directory, isFirstKey := result.Source+"_", true; isFirstKey; {
+			directory = getParent(directory)
+			record, isRecorded := records[directory]
+			if isFirstKey = !isRecorded; isFirstKey {
+				record = t.getLocked(directory)
 			}
-			records[directory] = t.getLocked(directory)
+			record.recordWrite(result.SourceInfo.LastModified * int64(time.Second))
+			records[directory] = record
 		}
 	}
 	for directory, record := range records {
+		record.renamedAt = renamedAt.UnixNano()
 		t.byHash.Set((destination + directory[len(source):]).Hash(), record)
 	}
 }

@@ -23,6 +23,8 @@ const (
 	renameParallelism = 32
 	// maxListingCount bounds the wait for a directory in which another client keeps writing commit markers.
 	maxListingCount = 3
+	// storeClockTimeout bounds the read of the store's clock, which delays the reply to a finished rename.
+	storeClockTimeout = 3 * time.Second
 )
 
 type markerVersions = map[object.Path]object.Fingerprint
@@ -56,7 +58,7 @@ func (f *fileSystem) renamePath(source, destination object.Path, callerID uint32
 	case source == destination:
 		return nil
 	case key.version.Exists(), errors.Is(err, object.ErrNotFound) && isOpen:
-		return f.moveFiles([]transfer.Pair{{Source: source, Destination: destination}}, nil, callerID)
+		_, err = f.moveFiles([]transfer.Pair{{Source: source, Destination: destination}}, nil, callerID)
 	case err == nil:
 		return f.renameDirectory(source+"/", destination+"/", callerID)
 	}
@@ -83,13 +85,22 @@ func (f *fileSystem) renameDirectory(source, destination object.Path, callerID u
 	for _, path := range slices.Compact(sources) {
 		pairs = append(pairs, transfer.Pair{Source: path, Destination: destination + path[len(source):]})
 	}
-	err = f.moveFiles(pairs, listedMarkers, callerID)
+	results, err := f.moveFiles(pairs, listedMarkers, callerID)
 	if err == nil {
-		f.directoryTimes.moveDirectory(source, destination, pairs)
+		f.moveDirectoryTimes(source, destination, results)
 		f.nodes.moveDirectories(source, destination)
 		f.reservations.moveDirectory(source, destination)
 	}
 	return err
+}
+
+// moveDirectoryTimes keeps the times of renamed directories. Without the store's clock they advance to those of the copies,
+// as on every other mount.
+func (f *fileSystem) moveDirectoryTimes(source, destination object.Path, moved []*transfer.Result) {
+	ctx, cancel := context.WithTimeout(context.Background(), min(f.Timeout, storeClockTimeout))
+	defer cancel()
+	renamedAt, _ := f.Client.ReadStoreClock(ctx, destination)
+	f.directoryTimes.moveDirectory(source, destination, moved, renamedAt)
 }
 
 // listSettledSources returns the files under directory, and the versions of the commit markers among them. Only a
@@ -138,7 +149,7 @@ func (f *fileSystem) listSources(directory object.Path) ([]object.Path, markerVe
 
 // moveFiles moves objects together with their handles and locks. A source that another client overwrites after its copy
 // counts as a new file, and stays. A commit marker must have its version in listedMarkers, unless this call stores it.
-func (f *fileSystem) moveFiles(pairs []transfer.Pair, listedMarkers markerVersions, callerID uint32) error {
+func (f *fileSystem) moveFiles(pairs []transfer.Pair, listedMarkers markerVersions, callerID uint32) ([]*transfer.Result, error) {
 	var sources, destinations []object.Path
 	for _, pair := range pairs {
 		sources, destinations = append(sources, pair.Source), append(destinations, pair.Destination)
@@ -148,7 +159,7 @@ func (f *fileSystem) moveFiles(pairs []transfer.Pair, listedMarkers markerVersio
 	// The mover checks this too, but only after the open files are stored.
 	if slices.ContainsFunc(sources, func(source object.Path) bool { return len(locked[source].listFilesLocked()) > 0 }) {
 		if err := f.checkPathsAreMutable(sources...); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	var group errgroup.Group
@@ -163,7 +174,7 @@ func (f *fileSystem) moveFiles(pairs []transfer.Pair, listedMarkers markerVersio
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return err
+		return nil, err
 	}
 	mover := transfer.Mover{
 		Client: f.Client, RetryDelays: retryDelays, RequestTimeout: f.Timeout,
@@ -182,9 +193,9 @@ func (f *fileSystem) moveFiles(pairs []transfer.Pair, listedMarkers markerVersio
 		}
 	}
 	if errors.Is(err, object.ErrVersionChanged) {
-		return syscall.EBUSY
+		return results, syscall.EBUSY
 	}
-	return err
+	return results, err
 }
 
 // storeSourceLocked uploads a source that is open for writing: writers that rename before they close do not check the
