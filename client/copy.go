@@ -24,6 +24,9 @@ type CopyOptions struct {
 	// ReplacedETag is the ETag that the destination had before. A copy that gets the same one is repeated with another
 	// part layout, so that a pending DeleteIf of the replaced version does not remove the copy.
 	ReplacedETag ETag
+	// IfAbsent makes the copy fail with ErrPreconditionFailed if the destination exists, or with ErrNotImplemented if the
+	// store has no such condition. It excludes ReplacedETag.
+	IfAbsent bool
 	// Attributes, unless they are empty, are given to the copy instead of the source's.
 	Attributes Attributes
 	// KeptProperties are those of the source that the copy gets, unless Attributes name them. It needs SourceETag. The copy
@@ -36,6 +39,13 @@ type CopyOptions struct {
 	properties Properties
 }
 
+func (o CopyOptions) getConditions() WriteConditions {
+	if o.IfAbsent {
+		return WriteConditions{IfNoneMatch: "*"}
+	}
+	return WriteConditions{}
+}
+
 // Copy copies source, with its attributes and tags, to destination within the store. The result's Size may be unset.
 func (c *Client) Copy(ctx context.Context, destination, source Path) (Version, error) {
 	return c.CopyIf(ctx, destination, source, CopyOptions{})
@@ -45,6 +55,9 @@ func (c *Client) Copy(ctx context.Context, destination, source Path) (Version, e
 func (c *Client) CopyIf(ctx context.Context, destination, source Path, options CopyOptions) (_ Version, err error) {
 	if options.KeptProperties != 0 && options.SourceETag.IsZero() {
 		return Version{}, object.ErrInvalidArgument.Withf("KeptProperties needs SourceETag")
+	}
+	if options.IfAbsent && !options.ReplacedETag.IsZero() {
+		return Version{}, object.ErrInvalidArgument.Withf("IfAbsent excludes ReplacedETag")
 	}
 	if options.properties, err = mergeProperties(Properties{}, options.Attributes); err != nil {
 		return Version{}, err
@@ -62,6 +75,7 @@ func (c *Client) copyWhole(ctx context.Context, destination, source Path, option
 		ReplaceAttributes: options.Attributes != "",
 		PutOptions: PutOptions{
 			Attributes: options.Attributes, Properties: options.properties, Retention: options.Retention, Confirmer: object.LocalCaller,
+			Conditions: options.getConditions(),
 		},
 	}
 	if !options.SourceETag.IsZero() {
@@ -103,6 +117,7 @@ func (c *Client) copyVersion(ctx context.Context, destination, source Path, opti
 	putOptions := PutOptions{
 		Attributes: cmp.Or(options.Attributes, info.Attributes).WithoutStoreHeaders(), Properties: options.properties, Retention: options.Retention,
 		Inheritance: object.Inheritance{Path: source, IfMatch: info.ETag.Quoted(), Properties: options.KeptProperties | object.PropertyTags},
+		Conditions:  options.getConditions(),
 	}
 	partSize := object.ComputeCopyPartSize(info.Size, object.MinCopyPartSize)
 	for conflictCount := 1; ; conflictCount++ {

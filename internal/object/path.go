@@ -20,6 +20,9 @@ const ErasureLogName = "erasures.json"
 // CopyRecordPrefix starts the names of the records of multipart copies, under a control prefix.
 const CopyRecordPrefix = "multipart-copy-"
 
+// ClaimPrefix starts the names of the claims of renames, under a control prefix.
+const ClaimPrefix = "rename-claim-"
+
 // Path is "bucket/key". The key is opaque bytes and is never cleaned. A Path can also be a prefix, whose key may be empty.
 type Path string
 

@@ -84,9 +84,10 @@ func (b *Batch) walkMarkersFirst(directory object.Path, submit func(object.Path,
 // DeleteVersion makes path absent, or returns object.ErrPreconditionFailed if the store holds another version than
 // etag. On a store that has no conditional DELETE, the comparison and the deletion are separate requests.
 func DeleteVersion(ctx context.Context, c *client.Client, path object.Path, etag object.ETag, retention client.Retention) error {
-	return deleteIfMatch(ctx, c, path, etag, client.DeleteOptions{Retention: retention})
+	return ignoreNotFound(deleteIfMatch(ctx, c, path, etag, client.DeleteOptions{Retention: retention}))
 }
 
+// deleteIfMatch returns object.ErrNotFound if path was already absent.
 func deleteIfMatch(ctx context.Context, c *client.Client, path object.Path, etag object.ETag, options client.DeleteOptions) error {
 	conditional := options
 	conditional.Conditions.IfMatch = etag.Quoted()
@@ -94,7 +95,7 @@ func deleteIfMatch(ctx context.Context, c *client.Client, path object.Path, etag
 	if errors.Is(err, object.ErrNotImplemented) {
 		err = compareAndDelete(ctx, c, path, etag, options)
 	}
-	return ignoreNotFound(err)
+	return err
 }
 
 func compareAndDelete(ctx context.Context, c *client.Client, path object.Path, etag object.ETag, options client.DeleteOptions) error {
@@ -105,6 +106,7 @@ func compareAndDelete(ctx context.Context, c *client.Client, path object.Path, e
 	if current.ETag != etag {
 		return object.ErrPreconditionFailed
 	}
+	options.Conditions.IfMatch = "*" // The worker evaluates this one itself.
 	return c.DeleteWith(ctx, path, options)
 }
 

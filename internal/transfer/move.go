@@ -42,6 +42,9 @@ type Mover struct {
 	ListedMarkers map[object.Path]object.Fingerprint
 	// GetRetention, unless it is nil, returns the retention with which Move deletes a source that it has copied.
 	GetRetention func(*Result) client.Retention
+	// CheckClaim, unless it is nil, says that the caller of Move has claimed the destinations and found them absent. It must
+	// succeed before each copy and after the last. A copy that would replace a file fails with ErrDestinationExists.
+	CheckClaim func(context.Context) error
 }
 
 // Result is the state of one pair when Mover.Copy or Mover.Move has returned.
@@ -53,6 +56,8 @@ type Result struct {
 	CopyETag object.ETag
 	// IsSourceDeleted is false after a successful Move if the source was overwritten after its copy, and so was kept.
 	IsSourceDeleted bool
+	// WasSourceAbsent is true if another client has removed the source between its copy and its deletion.
+	WasSourceAbsent bool
 	// retention is that of the deletion of the source.
 	retention client.Retention
 	// err is the failure of the pair's last step.
@@ -120,6 +125,9 @@ func (m *Mover) Move(ctx context.Context, pairs []Pair) ([]*Result, error) {
 		err = runStages(groupForWriting(order, results, (*Result).getDestination), func(result *Result) error {
 			return m.copyCurrentVersion(ctx, result)
 		})
+	}
+	if err == nil {
+		err = m.checkClaim(ctx)
 	}
 	if err != nil {
 		return results, err
@@ -240,6 +248,7 @@ func (m *Mover) copyObject(ctx context.Context, result *Result, send func() (cli
 }
 
 func (m *Mover) copyCurrentVersion(ctx context.Context, result *Result) error {
+	needsAbsence := m.CheckClaim != nil && !isDirectoryMarker(result.Destination)
 	for range maxCopyAttempts {
 		var replaced object.Fingerprint
 		err := m.runIdempotent(ctx, func(ctx context.Context) (err error) {
@@ -251,6 +260,9 @@ func (m *Mover) copyCurrentVersion(ctx context.Context, result *Result) error {
 			replaced, err = m.Client.Stat(ctx, result.Destination)
 			return ignoreNotFound(err)
 		})
+		if needsAbsence && replaced.Exists() {
+			return ErrDestinationExists
+		}
 		options := client.CopyOptions{SourceETag: result.SourceInfo.ETag, ReplacedETag: replaced.ETag, KeptProperties: client.AllProperties}
 		if listed, isListed := m.ListedMarkers[result.Source]; err == nil && isListed {
 			if listed != result.SourceInfo.Fingerprint {
@@ -260,6 +272,12 @@ func (m *Mover) copyCurrentVersion(ctx context.Context, result *Result) error {
 		}
 		if err == nil {
 			err = m.copyObject(ctx, result, func() (client.Version, error) {
+				if err := m.checkClaim(ctx); err != nil {
+					return client.Version{}, err
+				}
+				if needsAbsence {
+					return m.copyIfAbsent(ctx, result.Pair, options)
+				}
 				return m.Client.CopyIf(ctx, result.Destination, result.Source, options)
 			})
 		}
@@ -287,6 +305,7 @@ func (m *Mover) deleteCopiedVersion(ctx context.Context, result *Result) error {
 	if errors.Is(err, object.ErrPreconditionFailed) {
 		return nil
 	}
+	result.WasSourceAbsent = errors.Is(err, object.ErrNotFound)
 	err = ignoreNotFound(err)
 	result.IsSourceDeleted = err == nil
 	return err

@@ -30,6 +30,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/worker/admission"
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 	"github.com/loxbridge/ringcache/internal/worker/datapath"
+	"github.com/loxbridge/ringcache/internal/worker/nameclaim"
 	"github.com/loxbridge/ringcache/internal/worker/nodehost"
 	"github.com/loxbridge/ringcache/internal/worker/preload"
 	"github.com/loxbridge/ringcache/internal/worker/rebalance"
@@ -282,6 +283,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 	written.Register(w.nativeServer)
 	w.trash.Register(w.nativeServer, writer)
 	guarded.Register(w.nativeServer)
+	w.getClaims().Register(w.nativeServer)
 	w.mover.Connect(w.runtime, w.reads)
 	w.mover.Register(w.nativeServer)
 	pins.WaitForWrites = writer.WaitForWrites
@@ -299,6 +301,10 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 
 func (w *worker) getCopyRecords() readguard.CopyRecords {
 	return readguard.CopyRecords{Store: w.store, Control: w.config.Control}
+}
+
+func (w *worker) getClaims() nameclaim.Claims {
+	return nameclaim.Claims{Store: w.store, Control: w.config.Control}
 }
 
 // disconnectDepartedPeers closes the connections to workers that have left, once a draining one no longer needs them.
@@ -335,6 +341,10 @@ func (w *worker) serve(ctx context.Context) error {
 	group.Go(func() error { w.balanceMemory(groupContext); return nil })
 	group.Go(func() error {
 		w.getCopyRecords().SweepPeriodically(groupContext, w.router.IsOwner, w.config.Logger)
+		return nil
+	})
+	group.Go(func() error {
+		w.getClaims().SweepPeriodically(groupContext, w.router.IsOwner, w.config.Logger)
 		return nil
 	})
 	group.Go(func() error { w.followStoreKey(groupContext); return nil })

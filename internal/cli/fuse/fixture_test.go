@@ -128,7 +128,10 @@ func startCluster(t *testing.T, datasets ...string) fixture {
 	if !clustertest.HasOwnProcess(t) {
 		t.Fatal("the test must start with clustertest.DelegateToOwnProcess, in place of t.Parallel")
 	}
-	cluster := clustertest.Start(t, localcluster.Options{EmulatorArguments: emulator.Settings{}.Arguments(), Datasets: datasets})
+	return connectFixture(t, clustertest.Start(t, localcluster.Options{EmulatorArguments: emulator.Settings{}.Arguments(), Datasets: datasets}))
+}
+
+func connectFixture(t *testing.T, cluster *localcluster.Cluster) fixture {
 	direct, err := store.New(t.Context(), store.Config{
 		Endpoint: cluster.StoreEndpoint, Region: localcluster.Region,
 		AccessKeyID: cluster.AccessKeyID, SecretAccessKey: cluster.Secret, IsUnlimited: true,

@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -58,21 +59,45 @@ func (f *fileSystem) renamePath(source, destination object.Path, callerID uint32
 	case source == destination:
 		return nil
 	case key.version.Exists(), errors.Is(err, object.ErrNotFound) && isOpen:
-		_, err = f.moveFiles([]transfer.Pair{{Source: source, Destination: destination}}, nil, callerID)
+		return f.renameFile(source, destination, callerID)
 	case err == nil:
 		return f.renameDirectory(source+"/", destination+"/", callerID)
 	}
 	return err
 }
 
+// renameFile fails if another client has removed source first, so that only one of several renames succeeds. Its copy stays,
+// since the rename that has succeeded can have the same destination.
+func (f *fileSystem) renameFile(source, destination object.Path, callerID uint32) error {
+	results, err := f.moveFiles(f.newMover(), []transfer.Pair{{Source: source, Destination: destination}}, callerID)
+	if err == nil && results[0].WasSourceAbsent {
+		f.Logger.Warn("another client has removed the source of a rename, whose copy stays", "path", source, "destination", destination)
+		return syscall.ENOENT
+	}
+	return err
+}
+
 func (f *fileSystem) renameDirectory(source, destination object.Path, callerID uint32) error {
+	claims, err := f.claimDirectories(source, destination)
+	defer claims.releaseClaims()
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
+	if errors.Is(err, errClaimIsTaken) {
+		_, err = f.checkListingIsEmpty(ctx, destination)
+		return cmp.Or[error](err, syscall.EBUSY)
+	} else if err != nil {
+		return err
+	}
 	unblock, err := f.nodes.blockDirectory(ctx, source)
 	defer unblock()
-	if err == nil {
-		_, err = f.checkDirectoryIsEmpty(ctx, destination)
+	if err != nil {
+		return err
 	}
+	// The rename that had the claim before can have moved the source, also to this destination.
+	if _, err := f.resolve(source[:len(source)-1], f.Timeout, f.statFileContext); err != nil {
+		return err
+	}
+	hasMarker, err := f.checkDirectoryIsEmpty(ctx, destination)
 	if err != nil {
 		return err
 	}
@@ -85,13 +110,40 @@ func (f *fileSystem) renameDirectory(source, destination object.Path, callerID u
 	for _, path := range slices.Compact(sources) {
 		pairs = append(pairs, transfer.Pair{Source: path, Destination: destination + path[len(source):]})
 	}
-	results, err := f.moveFiles(pairs, listedMarkers, callerID)
+	mover := f.newMover()
+	mover.ListedMarkers, mover.CheckClaim = listedMarkers, claims.checkClaims
+	results, err := f.moveFiles(mover, pairs, callerID)
 	if err == nil {
 		f.moveDirectoryTimes(source, destination, results)
 		f.nodes.moveDirectories(source, destination)
 		f.reservations.moveDirectory(source, destination)
+		return nil
+	}
+	var kept object.Path
+	if hasMarker {
+		kept = destination
+	}
+	if removalErr := mover.RemoveCopies(context.Background(), results, kept); removalErr != nil {
+		f.Logger.Error("cannot remove the copies of a failed rename", "path", destination, "error", removalErr)
+	}
+	// ENOTEMPTY and ENOENT would say that nothing has changed.
+	if errors.Is(err, transfer.ErrDestinationExists) || errors.Is(err, object.ErrNotFound) {
+		f.Logger.Error("another client has interrupted a rename, whose copies stay", "path", source, "destination", destination, "error", err)
+		return syscall.EBUSY
 	}
 	return err
+}
+
+func (f *fileSystem) newMover() *transfer.Mover {
+	return &transfer.Mover{
+		Client: f.Client, RetryDelays: retryDelays, RequestTimeout: f.Timeout, AllowUnconditionalDelete: true,
+		GetRetention: func(result *transfer.Result) object.Retention {
+			if f.sampledStats.needsCopyAtRename(result.Source, result.Destination, time.Unix(result.SourceInfo.LastModified, 0), time.Now()) {
+				return object.RetainMisordered
+			}
+			return object.RetainDefault
+		},
+	}
 }
 
 // moveDirectoryTimes keeps the times of renamed directories. Without the store's clock they advance to those of the copies,
@@ -148,8 +200,8 @@ func (f *fileSystem) listSources(directory object.Path) ([]object.Path, markerVe
 }
 
 // moveFiles moves objects together with their handles and locks. A source that another client overwrites after its copy
-// counts as a new file, and stays. A commit marker must have its version in listedMarkers, unless this call stores it.
-func (f *fileSystem) moveFiles(pairs []transfer.Pair, listedMarkers markerVersions, callerID uint32) ([]*transfer.Result, error) {
+// counts as a new file, and stays. A commit marker must have its version in mover.ListedMarkers, unless this call stores it.
+func (f *fileSystem) moveFiles(mover *transfer.Mover, pairs []transfer.Pair, callerID uint32) ([]*transfer.Result, error) {
 	var sources, destinations []object.Path
 	for _, pair := range pairs {
 		sources, destinations = append(sources, pair.Source), append(destinations, pair.Destination)
@@ -166,7 +218,7 @@ func (f *fileSystem) moveFiles(pairs []transfer.Pair, listedMarkers markerVersio
 	group.SetLimit(renameParallelism)
 	for _, pair := range pairs {
 		if s := locked[pair.Source].file; s != nil && s.isDirty.Load() {
-			delete(listedMarkers, pair.Source)
+			delete(mover.ListedMarkers, pair.Source)
 		}
 		group.Go(func() error {
 			f.preserveContentLocked(locked[pair.Destination])
@@ -175,16 +227,6 @@ func (f *fileSystem) moveFiles(pairs []transfer.Pair, listedMarkers markerVersio
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
-	}
-	mover := transfer.Mover{
-		Client: f.Client, RetryDelays: retryDelays, RequestTimeout: f.Timeout,
-		AllowUnconditionalDelete: true, ListedMarkers: listedMarkers,
-		GetRetention: func(result *transfer.Result) object.Retention {
-			if f.sampledStats.needsCopyAtRename(result.Source, result.Destination, time.Unix(result.SourceInfo.LastModified, 0), time.Now()) {
-				return object.RetainMisordered
-			}
-			return object.RetainDefault
-		},
 	}
 	results, err := mover.Move(context.Background(), pairs)
 	for _, result := range results {

@@ -34,7 +34,7 @@ const (
 // IsControlObjectName reports whether workers keep an object of that name under the control prefix. Other clusters deny it to their clients.
 func IsControlObjectName(name string) bool {
 	return slices.Contains([]string{DocumentName, PeerSecretName, OutageLeaseName, prefixpolicy.ObjectName, object.ErasureLogName}, name) ||
-		strings.HasPrefix(name, joinTokenPrefix) || strings.HasPrefix(name, object.CopyRecordPrefix)
+		strings.HasPrefix(name, joinTokenPrefix) || strings.HasPrefix(name, object.CopyRecordPrefix) || strings.HasPrefix(name, object.ClaimPrefix)
 }
 
 // maxThrottledRetries take under 400 ms. The control prefix can share its request limit with the data, and a worker

@@ -1,0 +1,40 @@
+package native
+
+import (
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/object"
+)
+
+// ClaimDirectoryCall takes a ClaimRequest, and returns whether its token has the claim.
+const ClaimDirectoryCall = "claim-directory"
+
+const (
+	// ClaimValidity is how long after the start of a successful call its sender may act on the claim.
+	ClaimValidity = 10 * time.Second
+	// ClaimExpiry is the age, by the store's clock, above which another token can take a claim. It exceeds ClaimValidity by
+	// more than the 5 s by which a store's Date may lead its Last-Modified.
+	ClaimExpiry = 20 * time.Second
+	// MaxClaimTokenLength bounds the size of a stored claim.
+	MaxClaimTokenLength = 64
+)
+
+// ClaimAction is what a ClaimRequest does.
+type ClaimAction int
+
+const (
+	// ClaimAcquire takes a claim that is absent or expired, or renews the token's own.
+	ClaimAcquire ClaimAction = iota
+	// ClaimRenew succeeds only if no other token has had the claim since ClaimAcquire.
+	ClaimRenew
+	// ClaimRelease deletes the claim if the token has it.
+	ClaimRelease
+)
+
+// ClaimRequest concerns the exclusive claim on the name Directory, which a mount has while it renames from or to it.
+type ClaimRequest struct {
+	Directory object.Path
+	// Token is random, and is used for one rename.
+	Token  string
+	Action ClaimAction
+}
