@@ -35,6 +35,18 @@ type retrier struct {
 	// routes is the ring of the last attempt, and faultStart the first failure under it.
 	routes     *table
 	faultStart time.Time
+	// readStart is the start of a native client's read, and otherwise zero.
+	readStart time.Time
+}
+
+// newReadRetrier returns the retrier of an idempotent call. A native client repeats it after a refusal, since its caller would
+// otherwise send the next one at once, and renew the excess. An S3 client has its own backoff, and its waiting requests
+// would take the endpoint's room for hits.
+func (r *Router) newReadRetrier() (state retrier) {
+	if r.local == nil && r.key == nil {
+		state.readStart = time.Now()
+	}
+	return state
 }
 
 func isRoutingError(err error) bool {
@@ -52,12 +64,19 @@ func (r *Router) recordDisconnect(worker *target, err error) {
 // waitToRetry returns nil once the attempt that failed with err may be repeated, or else the request's final error.
 func (r *Router) waitToRetry(ctx context.Context, state *retrier, routes *table, worker *target, err error) error {
 	timeout, backoff := r.config.RetryTimeout, min(minBackoff<<min(state.failureCount, 16), maxBackoff)
+	if state.failureCount == 0 {
+		state.firstFailure = time.Now()
+	}
+	isNativeRead := !state.readStart.IsZero()
 	switch {
 	case errors.Is(err, rpc.ErrCongested):
-	case errors.Is(err, rpc.ErrOverloaded):
+	case errors.Is(err, rpc.ErrOverloaded) || (isNativeRead && object.IsRefusal(err)):
 		backoff = maxBackoff << min(state.refusalCount, maxRefusalDoublings)
 		state.refusalCount++
-		if state.refusalCount > state.failureCount {
+		switch hasOnlyRefusals := state.refusalCount > state.failureCount; {
+		case isNativeRead && (hasOnlyRefusals || object.IsRefusal(err)):
+			timeout = min(timeout, timeouts.RefusedRead-state.firstFailure.Sub(state.readStart))
+		case hasOnlyRefusals:
 			timeout = min(timeout, overloadTimeout)
 		}
 	case errors.Is(err, rpc.ErrDisconnected):
@@ -68,16 +87,14 @@ func (r *Router) waitToRetry(ctx context.Context, state *retrier, routes *table,
 		return err
 	}
 	state.failureCount++
-	if state.failureCount == 1 {
-		state.firstFailure = time.Now()
-	} else if time.Since(state.firstFailure) >= timeout {
+	if timeout <= 0 || (state.failureCount > 1 && time.Since(state.firstFailure) >= timeout) {
 		if refusal := routes.refusal.Load(); refusal != nil && isRoutingError(err) {
 			return object.ErrUnavailable.Withf("%s; %s", object.ToError(err).Message, *refusal)
 		}
 		return hideRoutingError(err)
 	}
 	// A congested connection carries the caller's other responses meanwhile, which is no fault.
-	if state.routes != routes || errors.Is(err, rpc.ErrCongested) {
+	if state.routes != routes || (errors.Is(err, rpc.ErrCongested) && !errors.Is(err, rpc.ErrTakeover)) {
 		state.routes, state.faultStart = routes, time.Now()
 	}
 	// The last attempt is made at the timeout.
@@ -110,7 +127,7 @@ func hideRoutingError(err error) error {
 
 // callOwner runs an idempotent call on the owner of hash until it gets an answer.
 func (r *Router) callOwner(ctx context.Context, hash uint64, call func(worker *target) error) error {
-	for state := (retrier{}); ; {
+	for state := r.newReadRetrier(); ; {
 		routes := r.table.Load()
 		worker, called := r.selectRoute(ctx, routes, hash, state.failedRelayCount)
 		if worker != nil && worker.isUnreachable.Load() && native.IsRelayed(ctx) && r.waitForProbe(ctx, routes, worker) {

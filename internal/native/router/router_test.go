@@ -167,7 +167,7 @@ func TestRefusalsFailOnlyARequestThatWaitedForNoTakeover(t *testing.T) {
 				}
 				return nil
 			})
-			if _, err := routes.Head(t.Context(), testPath); !errors.Is(err, expected) {
+			if _, err := bindS3Caller(routes).Head(t.Context(), testPath); !errors.Is(err, expected) {
 				t.Errorf("Head returned %v, expected %v", err, expected)
 			}
 		})

@@ -37,7 +37,8 @@ func (c *connection) readFrame(reader *frameReader) error {
 		c.endPacingWait()
 	case frame == header{frameType: frameContinue, callID: frame.callID}:
 		c.continueStream(frame.callID)
-	case frame.frameType >= frameResponse && frame.frameType <= frameOverloaded && frame.dataSize <= MaxResponseSize:
+	case frame.frameType == frameTakeover && frame.dataSize == 0,
+		frame.frameType >= frameResponse && frame.frameType <= frameOverloaded && frame.dataSize <= MaxResponseSize:
 		return c.readResponse(reader, frame)
 	default:
 		return frame.newProtocolError()
@@ -69,6 +70,8 @@ func (c *connection) readResponse(reader *frameReader, frame header) error {
 		call.complete(decodeError(call.Head))
 	case frame.frameType == frameCongested:
 		call.complete(ErrCongested)
+	case frame.frameType == frameTakeover:
+		call.complete(ErrTakeover)
 	case frame.frameType == frameOverloaded:
 		call.complete(ErrOverloaded)
 	default:

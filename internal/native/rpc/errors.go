@@ -23,8 +23,11 @@ func (overloadError) Unwrap() error { return errOverloadCause }
 var ErrOverloaded error = overloadError{}
 
 // ErrCongested is the ErrOverloaded of a response that was dropped because the caller has asked for more bytes than its
-// connection has carried yet, or of a call that finds no room during a takeover. The caller only has to wait.
+// connection has carried yet. The caller only has to wait.
 var ErrCongested = fmt.Errorf("earlier calls are still in progress: %w", ErrOverloaded)
+
+// ErrTakeover is the ErrCongested of a call that finds no room because others wait for a takeover.
+var ErrTakeover = fmt.Errorf("a takeover is in progress, and %w", ErrCongested)
 
 // ErrDisconnected means that a call got no response, or that a stream failed before its end frame. Errors that match it
 // also match object.ErrUnavailable.

@@ -48,6 +48,7 @@ const (
 	frameHeartbeat
 	framePing
 	framePong
+	frameTakeover
 )
 
 const headerSize = 12

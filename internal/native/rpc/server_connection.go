@@ -341,7 +341,7 @@ func (c *serverConnection) startCall(frame header, head, payload []byte, body *r
 		refund()
 		refusal := frameOverloaded
 		if server.config.Overload.IsInTakeover() { // Calls that wait for it fill the limit at any load.
-			refusal = frameCongested
+			refusal = frameTakeover
 		}
 		c.shedCall(frame, refusal)
 		return false

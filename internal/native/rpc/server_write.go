@@ -85,6 +85,8 @@ func (c *serverConnection) sendResult(request header, reply *Reply, err error) {
 	if err != nil {
 		reply.release()
 		switch {
+		case errors.Is(err, ErrTakeover):
+			frame.frameType = frameTakeover
 		case errors.Is(err, ErrCongested):
 			frame.frameType = frameCongested
 		case errors.Is(err, ErrOverloaded):

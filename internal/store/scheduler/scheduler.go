@@ -109,7 +109,7 @@ var ErrCancelled = &object.Error{
 
 // The errors of a request that was shed.
 var (
-	ErrQueueFull    = object.ErrThrottled.Withf("too many requests wait for the store's capacity")
+	ErrQueueFull    = object.ErrStoreQueueFull
 	ErrQueueTimeout = object.ErrThrottled.Withf("the request has waited %v for the store's capacity", MaxQueueDelay)
 )
 

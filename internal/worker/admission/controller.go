@@ -28,8 +28,8 @@ const (
 	reserveShare = 0.125
 )
 
-// ErrRefused is the error of a call that was never started. Unlike after rpc.ErrOverloaded, a router does not retry.
-var ErrRefused = object.ErrThrottled.Withf("the worker has more requests than it can serve")
+// ErrRefused is the error of a call that was never started.
+var ErrRefused = object.ErrAdmissionRefused
 
 // Kind separates the calls of one access key into flows with equal shares.
 type Kind string
