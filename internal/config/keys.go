@@ -37,6 +37,8 @@ type keysContent struct {
 	omissions []string
 	// failures has the message of each error.
 	failures []string
+	// lastTable is the text from the last header on. Only that can be unfinished in a file that is being written.
+	lastTable string
 }
 
 // LoadKeyring reads the access keys file. If path is empty, the only key is the result of LoadCredentials, with write
@@ -75,7 +77,7 @@ func readInitialKeys(path string, issuers issuerCache) (keysContent, error) {
 // parseKeys returns the keys that text, the content of the file at path, states validly.
 func parseKeys(path string, text []byte, issuers issuerCache) keysContent {
 	var document keysDocument
-	content, isIDUsed := keysContent{keys: auth.Keyring{}}, map[string]bool{}
+	content, isIDUsed := keysContent{keys: auth.Keyring{}, lastTable: findLastTable(text)}, map[string]bool{}
 	for _, err := range document.addTables(path, text, 0, tableStartPatterns) {
 		content.failures = append(content.failures, err.Error())
 	}

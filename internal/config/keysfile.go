@@ -17,7 +17,7 @@ import (
 const (
 	// keysCheckInterval is how long a keys file must be unchanged before it applies. A change takes at most twice as long.
 	keysCheckInterval = 500 * time.Millisecond
-	// omissionCheckCount is the number of intervals, 10 s, for content with a new omission or error. `COMMAND > FILE` leaves the file empty
+	// omissionCheckCount is the number of intervals, 10 s, for a new last table with an omission or an error. `COMMAND > FILE` leaves the file empty
 	// until the command prints.
 	omissionCheckCount = 20
 )
@@ -32,8 +32,9 @@ type KeysFile struct {
 	failures atomic.Pointer[[]string]
 	// seen is the result of the previous check, and applied that of the last one that was parsed.
 	seen, applied fileState
-	// unchangedCount is the number of consecutive checks that have found seen again.
-	unchangedCount int
+	// seenLastTable is that of seen, and unchangedCount the number of consecutive checks that have found it again.
+	seenLastTable, appliedLastTable string
+	unchangedCount                  int
 	// omissions are those of the keys in use.
 	omissions []string
 }
@@ -59,6 +60,7 @@ func OpenKeysFile(path string, logger *slog.Logger) (*KeysFile, error) {
 		return nil, err
 	}
 	f.KeySet = auth.NewKeySet(content.keys)
+	f.seenLastTable, f.appliedLastTable = content.lastTable, content.lastTable
 	f.failures.Store(&content.failures)
 	f.setOmissions(content.omissions)
 	return f, nil
@@ -90,21 +92,26 @@ func (f *KeysFile) reloadIfChanged() {
 	if !isKnown {
 		return
 	}
-	if current != f.seen {
-		f.seen, f.unchangedCount = current, 0
+	if f.unchangedCount++; current != f.seen {
+		if lastTable := findLastTable([]byte(current.content)); lastTable != f.seenLastTable {
+			f.seenLastTable, f.unchangedCount = lastTable, 0
+		}
+		f.seen = current
 		return
 	}
-	if f.unchangedCount++; f.seen == f.applied {
+	if f.seen == f.applied {
 		return
+	}
+	if f.seenLastTable != f.appliedLastTable && f.unchangedCount < omissionCheckCount {
+		if last := parseKeys(f.path, []byte(f.seenLastTable), f.issuers); len(last.omissions)+len(last.failures) > 0 {
+			return
+		}
 	}
 	content, previousFailures := parseKeys(f.path, []byte(current.content), f.issuers), f.GetFailures()
 	if current.failure != "" {
 		content.failures = []string{current.failure}
 	}
-	if (hasNewElement(content.omissions, f.omissions) || hasNewElement(content.failures, previousFailures)) && f.unchangedCount < omissionCheckCount {
-		return
-	}
-	f.applied = f.seen
+	f.applied, f.appliedLastTable = f.seen, content.lastTable
 	hasChanged := f.Replace(content.keys)
 	f.failures.Store(&content.failures)
 	for _, failure := range content.failures {
@@ -114,8 +121,4 @@ func (f *KeysFile) reloadIfChanged() {
 		f.logger.Info("reloaded --keys-file", "path", f.path, "key_count", len(content.keys))
 	}
 	f.setOmissions(content.omissions)
-}
-
-func hasNewElement(current, previous []string) bool {
-	return slices.ContainsFunc(current, func(element string) bool { return !slices.Contains(previous, element) })
 }

@@ -178,3 +178,27 @@ func TestSystemdUnitReadsTheOriginalKeysFile(t *testing.T) {
 		t.Errorf("the unit does not pass /etc/ringcache/keys.toml as --keys-file:\n%s", unit)
 	}
 }
+
+func TestChangingKeysFileDefersNoRevocation(t *testing.T) {
+	const (
+		kept       = "[[key]]\nid = 'kept'\nsecret = 's'\nread-only = ['*']\n"
+		removed    = "[[key]]\nid = 'removed'\nsecret = 's'\nread-only = ['*']\n"
+		misspelled = "[[key]]\nid = 'misspelled'\nsecret = 's'\nreadonly = ['*']\n"
+	)
+	for _, formatEdit := range []func(addition string) string{
+		func(addition string) string { return kept + addition + misspelled }, func(addition string) string { return misspelled + kept + addition },
+	} {
+		path := writeFile(t, kept+removed)
+		file := must.Get(OpenKeysFile(path, slog.New(slog.DiscardHandler)))
+		held := file.FindKey("removed")
+		for editIndex := range 3 { // One edit every 5 s.
+			writeKeysFile(t, path, formatEdit(strings.Repeat("\n", editIndex)))
+			for range omissionCheckCount / 2 {
+				file.reloadIfChanged()
+			}
+		}
+		if !held.IsRevoked() {
+			t.Errorf("the removed key has access after 15 s of edits such as %q", formatEdit("\n"))
+		}
+	}
+}

@@ -42,3 +42,11 @@ func (d *keysDocument) addTables(path string, text []byte, precedingLineCount in
 	}
 	return errs
 }
+
+// findLastTable returns text from its last header on, or all of it if it has none.
+func findLastTable(text []byte) string {
+	if matches := tableStartPatterns[0].FindAllIndex(text, -1); len(matches) > 0 {
+		text = text[matches[len(matches)-1][0]:]
+	}
+	return string(text)
+}

@@ -6,4 +6,7 @@
 
 **Cause.** Content with a new error waits for 10 s without any change. An old error counts as new once it moves, because its message has the line.
 
-**Open.** `TestKnownIssueChangingKeysFileDefersRevocation` shows it.
+**Fix.** A file that is being written can be unfinished only in its last table. So only an error or omission there waits, for 10 s from the last change of that table's text.
+Counting from the error's first sighting was rejected: a slow writer has an error at almost every byte, and would lock its key out.
+
+**Test.** `TestChangingKeysFileDefersNoRevocation` extends the tester's marked test. An error in another table now revokes that within 2 s.

@@ -11,8 +11,7 @@ without a ring change. A worker that was stopped or drained meanwhile brought it
 
 1. Each member refuses the selection, waits for the writes that it has admitted, erases, and syncs the files and their directory.
 2. One member adds the erasure to `erasures.json` under the control prefix.
-3. Every member of the current ring applies that log. A client with an older ring repeats this step.
-4. The refusals end, for transfers that start later. After a client's failure they end in 15 minutes.
+3. Every member of the current ring applies that log. A client with an older ring repeats this step. The member's refusal then [ends](unfinished-evict-stops-caching.md), for transfers that start later.
 
 The check is in the one function through which both tiers are written. A separate first step, in which all refuse before any erases, was planned and is not needed: a worker's own
 refusal covers whatever the others still send. A worker also applies the log at its start and every 10 s. A pull names the recipient's count of erasures, and a source with a lower one exports nothing.
@@ -23,13 +22,13 @@ refusal covers whatever the others still send. A worker also applies the log at 
 | Only a count | A worker that missed one must drop its disk tier. Any write key's `evict` would then make a rolling restart cold, pins included. |
 | **Each path's length and 32 bits of its hash** | Chosen. That identifies no name, and a collision only erases more. |
 
-The log keeps 1,024 erasures and 16,384 paths. A worker that has missed an older one, or one of over 8,192 paths, drops all its blocks. Each cache directory has its own count,
+The log keeps 1,024 erasures and 16,384 paths. A worker that has missed an older one drops all its blocks. Each cache directory has its own count,
 since disks are moved and added. The entry is written last, because a member that found an entry before its own first step would also erase the selection's pinned blocks.
 
 **Tests.** `TestFetchInProgressStoresNoErasedBlock`, `TestStoppedWorkerErasesWhatItHasMissed`, `TestNoErasedBlockIsImported`, `TestEvictLeavesNoDirtyPage` and the two tests of
 `refusal_test.go` each failed with their check removed. `TestEvictedBlocksDoNotReturnWithAStoppedWorker` was a known issue. Both testers' scripts hold, one in both modes.
 
-**Cost.** By counting: `evict` takes four rounds instead of one, a PUT, and a GET per worker, and now fails while the store is down. Each worker sends one more conditional GET every 10 s.
+**Cost.** By counting: `evict` takes three rounds instead of one, a PUT, and a GET per worker, and now fails while the store is down. Each worker sends one more conditional GET every 10 s.
 Each insertion takes one more lock twice. The selection is not cached while the command runs.
 
 **Not covered.** The memory tier keeps the bytes until it reuses them. By reading, a client that still reads a deleted version through an open file can have another zone copy

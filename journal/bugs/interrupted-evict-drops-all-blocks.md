@@ -6,4 +6,8 @@
 
 **Cause.** Such an entry has no digests. The last step makes a worker forget that it has erased that selection, so its next poll takes the entry for a missed one.
 
-**Open.** `TestKnownIssueInterruptedEvictDropsOtherBlocks` shows it.
+**Fix.** The command splits its selection into entries of at most 8,192 paths, and workers refuse a larger one. A worker also remembers its own walk until it applies the entry.
+
+**Test.** `TestInterruptedEvictKeepsOtherBlocks` was the tester's marked test.
+
+**Cost.** One walk for each 8,192 paths, instead of one for each 2 MiB of them.

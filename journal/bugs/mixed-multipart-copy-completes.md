@@ -6,4 +6,7 @@
 
 **Cause.** `checkCopiedParts` admits an absent source, and a repeated first part overwrites the record.
 
-**Open.** `TestKnownIssueMixedCopyOfDeletedSource` shows the first case.
+**Fix.** A repeated part keeps the first record, by `If-None-Match`. `TestRepeatedPartKeepsItsFirstRecord` failed without that.
+
+**Open** for the deleted source, which `TestKnownIssueMixedCopyOfDeletedSource` shows. At the completion that looks like a copy of one version whose source was then deleted, where a refusal
+would lose the only bytes. Left to try: every part compares its source with a durable record, at one GET each.

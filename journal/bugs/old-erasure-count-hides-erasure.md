@@ -6,4 +6,6 @@
 
 **Cause.** `erasure-count` does not identify its log, so a count of 1 from the old log skips the first entry of the new one. A start without a log does not reset it.
 
-**Open.** `TestKnownIssueOldErasureCountHidesNewErasure` shows it.
+**Fix.** The file also has the ID of the last entry, and counts as 0 unless the log has that ID at that position.
+
+**Test.** `TestOldErasureCountHidesNoNewErasure` was the tester's marked test. The fix costs nothing.

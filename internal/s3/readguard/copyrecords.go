@@ -54,6 +54,7 @@ func (c CopyRecords) getPath(upload object.Upload, partNumber int) object.Path {
 	return c.Control + object.Path(fmt.Sprintf("%s%x", object.CopyRecordPrefix, digest))
 }
 
+// write keeps an earlier record of the part, because the other parts can be of that version.
 func (c CopyRecords) write(ctx context.Context, path object.Path, record copyRecord) error {
 	record.FormatVersion = copyRecordFormatVersion
 	data, err := json.Marshal(record)
@@ -61,7 +62,11 @@ func (c CopyRecords) write(ctx context.Context, path object.Path, record copyRec
 		return err
 	}
 	digest := md5.Sum(data)
-	_, err = c.Store.Put(ctx, path, object.Body{Reader: bytes.NewReader(data), Size: int64(len(data)), MD5: digest[:]}, object.PutOptions{})
+	_, err = c.Store.Put(ctx, path, object.Body{Reader: bytes.NewReader(data), Size: int64(len(data)), MD5: digest[:]},
+		object.PutOptions{Conditions: object.WriteConditions{IfNoneMatch: "*"}})
+	if errors.Is(err, object.ErrPreconditionFailed) {
+		return nil
+	}
 	return err
 }
 

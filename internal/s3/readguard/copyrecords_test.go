@@ -20,7 +20,10 @@ type memoryStore struct {
 
 func newMemoryStore() *memoryStore { return &memoryStore{objects: map[object.Path][]byte{}} }
 
-func (s *memoryStore) Put(_ context.Context, path object.Path, body object.Body, _ object.PutOptions) (_ object.ETag, err error) {
+func (s *memoryStore) Put(_ context.Context, path object.Path, body object.Body, options object.PutOptions) (_ object.ETag, err error) {
+	if s.objects[path] != nil && options.Conditions.IfNoneMatch == "*" {
+		return object.ETag{}, object.ErrPreconditionFailed
+	}
 	s.objects[path], err = io.ReadAll(body.Reader)
 	return object.ETag{}, err
 }
@@ -79,5 +82,17 @@ func TestUploadOfBodiesReadsNoRecord(t *testing.T) {
 		if store.getCount != expectedCount {
 			t.Errorf("after the completion with the part %s the store has had %d GETs, expected %d", completed.Quoted(), store.getCount, expectedCount)
 		}
+	}
+}
+
+func TestRepeatedPartKeepsItsFirstRecord(t *testing.T) {
+	records := CopyRecords{Store: newMemoryStore()}
+	for _, etag := range []string{"first", "second"} {
+		if err := records.write(t.Context(), "control/record", copyRecord{SourceETag: []byte(etag)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if record := must.Get(records.read(t.Context(), "control/record")); string(record.SourceETag) != "first" {
+		t.Errorf("the record has the ETag %q, expected the first", record.SourceETag)
 	}
 }

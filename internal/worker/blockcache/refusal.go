@@ -49,10 +49,18 @@ func (c *Cache) Refuse(ctx context.Context, match func(Key) bool, timeout time.D
 }
 
 // End admits the blocks whose transfers start later.
-func (r *Refusal) End() {
+func (r *Refusal) End() { r.TrySetTimeout(0) }
+
+// TrySetTimeout makes r end after timeout, unless it has already ended.
+func (r *Refusal) TrySetTimeout(timeout time.Duration) bool {
 	r.set.mutex.Lock()
 	defer r.set.mutex.Unlock()
-	r.endsAt = min(r.endsAt, clock.Now())
+	now := clock.Now()
+	if r.endsAt <= now {
+		return false
+	}
+	r.endsAt = now.Add(timeout)
+	return true
 }
 
 // IsRefused reports whether the cache would refuse block, which must then not be passed on to another worker either.

@@ -75,13 +75,13 @@ func callWithRetries(ctx context.Context, workers *router.Router, call func(memb
 	}
 }
 
-// splitSelection returns parts that each fit in one call.
+// splitSelection returns parts that each fit in one call, and in one entry of the erasure log.
 func splitSelection(selection Selection) (parts []Selection) {
-	size := maxSelectionSize
+	size, pathCount := maxSelectionSize, 0
 	for index, path := range slices.Concat(selection.Prefixes, selection.Paths) {
 		size += len(path) + selectionEntrySize
-		if size > maxSelectionSize {
-			parts, size = append(parts, Selection{Zone: selection.Zone}), len(path)
+		if pathCount++; size > maxSelectionSize || pathCount > maxErasedPaths {
+			parts, size, pathCount = append(parts, Selection{Zone: selection.Zone}), len(path), 1
 		}
 		if part := &parts[len(parts)-1]; index < len(selection.Prefixes) {
 			part.Prefixes = append(part.Prefixes, path)

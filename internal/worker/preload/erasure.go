@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,8 +24,7 @@ import (
 //
 //  1. Each member refuses the selection, and erases it.
 //  2. One member adds it to the erasure log.
-//  3. Each member of the current ring applies the log.
-//  4. Each admits the blocks whose transfers start from then on.
+//  3. Each member of the current ring applies the log, and then admits the blocks whose transfers start later.
 //
 // A worker outside the ring applies the log at its start and at each poll. Until then it exports no block to a worker that has.
 type erasureStep uint8
@@ -33,14 +33,15 @@ const (
 	eraseBlocks erasureStep = iota
 	logErasure
 	applyLog
-	endRefusal
 )
 
 const (
-	// refusalTimeout ends the refusal of a client that has failed. A worker whose refusal has ended repeats the erasure from the log.
-	refusalTimeout = 15 * time.Minute
-	// endTimeout bounds the last step, which also follows a failure or an interrupt.
-	endTimeout                             = 5 * time.Second
+	// A refusal outlasts the worker's walk by refusalTimeout, in case the client has failed. If its entry follows later, the worker walks again.
+	refusalTimeout = 30 * time.Second
+	// walkTimeout only stands for the end of a walk.
+	walkTimeout = 24 * time.Hour
+	// pendingTimeout is how long a worker remembers an erasure that has no entry.
+	pendingTimeout                         = 15 * time.Minute
 	maxPendingErasures, maxErasureIDLength = 256, 32
 )
 
@@ -66,7 +67,7 @@ func Evict(ctx context.Context, workers *router.Router, selection Selection) (to
 
 func evictPart(ctx context.Context, workers *router.Router, selection Selection) (Usage, error) {
 	id := rand.Text()
-	runStep := func(ctx context.Context, step erasureStep) ([]usageResult, error) {
+	runStep := func(step erasureStep) ([]usageResult, error) {
 		return collectUsage(ctx, workers, evictCall, func(current *ring.Ring) ([]ring.Member, any) {
 			members := current.Members
 			if step == logErasure { // Concurrent erasures then queue at one worker, and do not race for the log.
@@ -75,14 +76,9 @@ func evictPart(ctx context.Context, workers *router.Router, selection Selection)
 			return members, erasureRequest{step, id, selection, current.Epoch}
 		})
 	}
-	defer func() { // A refusal that remains only keeps the selection uncached.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), endTimeout)
-		defer cancel()
-		_, _ = runStep(ctx, endRefusal)
-	}()
-	results, err := runStep(ctx, eraseBlocks)
+	results, err := runStep(eraseBlocks)
 	for step := logErasure; err == nil && step <= applyLog; step++ {
-		_, err = runStep(ctx, step)
+		_, err = runStep(step)
 	}
 	return sumResults(results), err
 }
@@ -92,7 +88,7 @@ type erasureState struct {
 	objects prefixpolicy.ControlObjects
 
 	pendingMutex sync.Mutex
-	pending      map[string]*pendingErasure
+	pending      map[string]pendingErasure
 
 	appendMutex sync.Mutex
 	// applyMutex guards applied, the last log that has been applied, which is set if hasReadLog is true.
@@ -101,44 +97,50 @@ type erasureState struct {
 	hasReadLog bool
 }
 
+// pendingErasure is one whose selection this worker has erased, and whose entry it has not applied.
 type pendingErasure struct {
-	refusals  []*blockcache.Refusal
+	refusal   *blockcache.Refusal
 	expiresAt clock.Time
-	isErased  bool
 }
 
-// updatePending calls update under the lock, unless too many erasures are pending.
-func (e *erasureState) updatePending(id string, update func(*pendingErasure)) error {
+// addPending forgets the oldest erasure if there are too many, whose entry then counts as missed.
+func (e *erasureState) addPending(id string, refusal *blockcache.Refusal) {
 	e.pendingMutex.Lock()
 	defer e.pendingMutex.Unlock()
 	now := clock.Now()
-	maps.DeleteFunc(e.pending, func(_ string, pending *pendingErasure) bool { return pending.expiresAt < now })
-	if e.pending[id] == nil {
-		if len(e.pending) == maxPendingErasures {
-			return object.ErrThrottled.Withf("%d other erasures are in progress", maxPendingErasures)
-		}
-		e.pending[id] = &pendingErasure{expiresAt: now.Add(refusalTimeout)}
+	maps.DeleteFunc(e.pending, func(_ string, pending pendingErasure) bool { return pending.expiresAt < now })
+	if repeated, ok := e.pending[id]; ok {
+		repeated.refusal.End()
+	} else if len(e.pending) == maxPendingErasures {
+		delete(e.pending, slices.MinFunc(slices.Collect(maps.Keys(e.pending)), func(a, b string) int {
+			return cmp.Compare(e.pending[a].expiresAt, e.pending[b].expiresAt)
+		}))
 	}
-	update(e.pending[id])
-	return nil
+	e.pending[id] = pendingErasure{refusal, now.Add(pendingTimeout)}
 }
 
-// isErased reports whether this worker has erased the selection of id, and has refused it ever since.
-func (e *erasureState) isErased(id string) bool {
+// classify returns the erasures that this worker has not walked for, those whose refusal has ended, and the refusals of the rest.
+func (e *erasureState) classify(erasures []loggedErasure) (missed, lapsed []loggedErasure, refusals []*blockcache.Refusal) {
 	e.pendingMutex.Lock()
 	defer e.pendingMutex.Unlock()
-	pending := e.pending[id]
-	return pending != nil && pending.isErased && clock.Now() < pending.expiresAt
-}
-
-func (e *erasureState) end(id string) {
-	e.pendingMutex.Lock()
-	defer e.pendingMutex.Unlock()
-	if pending := e.pending[id]; pending != nil {
-		for _, refusal := range pending.refusals {
-			refusal.End()
+	for _, erasure := range erasures {
+		switch pending, ok := e.pending[erasure.ID]; {
+		case !ok:
+			missed = append(missed, erasure)
+		case pending.refusal.TrySetTimeout(walkTimeout):
+			refusals = append(refusals, pending.refusal)
+		default:
+			lapsed = append(lapsed, erasure)
 		}
-		delete(e.pending, id)
+	}
+	return missed, lapsed, refusals
+}
+
+func (e *erasureState) removePending(erasures []loggedErasure) {
+	e.pendingMutex.Lock()
+	defer e.pendingMutex.Unlock()
+	for _, erasure := range erasures {
+		delete(e.pending, erasure.ID)
 	}
 }
 
@@ -148,8 +150,9 @@ func (s *Service) serveEvict(ctx context.Context, caller *auth.Key, request eras
 		return result, err
 	}
 	digests := encodeDigests(request.Selection)
-	if len(digests) == 0 || len(request.ID) > maxErasureIDLength {
-		return result, object.ErrInvalidArgument.Withf("the erasure has no path, or an ID of over %d bytes", maxErasureIDLength)
+	if pathCount := len(digests) / digestSize; pathCount == 0 || pathCount > maxErasedPaths || len(request.ID) > maxErasureIDLength {
+		return result, object.ErrInvalidArgument.Withf("the erasure has %d paths and an ID of %d bytes, expected 1 to %d and at most %d",
+			pathCount, len(request.ID), maxErasedPaths, maxErasureIDLength)
 	}
 	switch request.Step {
 	case eraseBlocks:
@@ -160,28 +163,15 @@ func (s *Service) serveEvict(ctx context.Context, caller *auth.Key, request eras
 		s.erasures.appendMutex.Lock()
 		defer s.erasures.appendMutex.Unlock()
 		return result, appendToErasureLog(ctx, s.erasures.objects, loggedErasure{request.ID, digests})
-	case applyLog:
-		if err = accessErasureLog(ctx, func() error { return s.applyErasureLog(ctx) }); err == nil && request.Epoch < s.workers.Ring().Epoch {
-			err = object.ErrNotOwner // The ring can have a new member.
-		}
-		return result, err
 	}
-	s.erasures.end(request.ID)
-	return result, nil
+	if err = accessErasureLog(ctx, func() error { return s.applyErasureLog(ctx) }); err == nil && request.Epoch < s.workers.Ring().Epoch {
+		err = object.ErrNotOwner // The ring can have a new member.
+	}
+	return result, err
 }
 
 func (s *Service) eraseSelection(ctx context.Context, caller *auth.Key, request *erasureRequest, match func(blockcache.Key) bool) (result usageResult, err error) {
-	if err := s.erasures.updatePending(request.ID, func(*pendingErasure) {}); err != nil {
-		return result, err
-	}
-	refusal, refusalErr := s.cache.Refuse(ctx, match, refusalTimeout)
-	var started *pendingErasure
-	if err := s.erasures.updatePending(request.ID, func(pending *pendingErasure) {
-		started, pending.refusals = pending, append(pending.refusals, refusal)
-	}); err != nil {
-		refusal.End()
-		return result, err
-	}
+	refusal, refusalErr := s.cache.Refuse(ctx, match, walkTimeout)
 	result, err = s.sumUsage(ctx, caller, auth.Write, request.Selection, func(
 		ctx context.Context, match func(blockcache.Key) bool, visit func(blockcache.Residence),
 	) error {
@@ -189,10 +179,13 @@ func (s *Service) eraseSelection(ctx context.Context, caller *auth.Key, request 
 		_, _ = s.removeDeletedBlocks(ctx, s.selectPinned(request.Selection)) // After a failure, they are reported as pinned.
 		return cmp.Or(s.cache.Evict(ctx, match, visit), refusalErr)
 	})
-	s.erasures.pendingMutex.Lock()
-	defer s.erasures.pendingMutex.Unlock()
-	started.isErased = err == nil
-	return result, err
+	if err != nil {
+		refusal.End()
+		return result, err
+	}
+	refusal.TrySetTimeout(refusalTimeout)
+	s.erasures.addPending(request.ID, refusal)
+	return result, nil
 }
 
 // applyErasureLog erases what this worker has missed, pinned blocks too.
@@ -210,21 +203,52 @@ func (s *Service) applyErasureLog(ctx context.Context) error {
 		e.hasReadLog = true
 		return nil
 	case !e.hasReadLog:
-		appliedCount = s.cache.ReadErasureCount(ctx, log.Count)
-	case log.continues(&e.applied):
+		appliedCount = s.cache.ReadErasureCount(ctx, log.Count, log.hasEntry)
+	case log.hasEntry(e.applied.Count, e.applied.getLastID()):
 		appliedCount = e.applied.Count
 	}
-	if match := log.newMissedMatcher(appliedCount, e.isErased); match != nil {
-		refusal, err := s.cache.Refuse(ctx, match, refusalTimeout)
-		defer refusal.End()
-		s.reads.EraseStagedBytes(ctx, match)
-		if err = cmp.Or(s.cache.Erase(ctx, match), err); err != nil {
-			return fmt.Errorf("repeat an erasure that this worker has missed: %w", err)
+	erasures, isComplete := log.listMissed(appliedCount)
+	missed, lapsed, refusals := e.classify(erasures)
+	// They last until the count is set, from which on no worker that lags exports a block to this one.
+	defer func() {
+		for _, refusal := range refusals {
+			refusal.End()
 		}
+	}()
+	erase := func(match func(blockcache.Key) bool, walk func(context.Context, func(blockcache.Key) bool) error) error {
+		if match == nil {
+			return nil
+		}
+		refusal, err := s.cache.Refuse(ctx, match, walkTimeout)
+		refusals = append(refusals, refusal)
+		s.reads.EraseStagedBytes(ctx, match)
+		return cmp.Or(walk(ctx, match), err)
+	}
+	matchMissed := matchAll
+	if isComplete {
+		matchMissed = newDigestMatcher(missed)
+	}
+	if err := cmp.Or(erase(matchMissed, s.cache.Erase), erase(newDigestMatcher(lapsed), s.eraseUnlessPinned)); err != nil {
+		return fmt.Errorf("repeat an erasure that this worker has missed: %w", err)
 	}
 	e.applied, e.hasReadLog = log, true
-	s.cache.SetErasureCount(ctx, log.Count)
+	e.removePending(erasures)
+	s.cache.SetErasureCount(ctx, log.Count, log.getLastID())
 	return nil
+}
+
+// eraseUnlessPinned keeps the pinned blocks of existing objects, as the first walk of an erasure has.
+func (s *Service) eraseUnlessPinned(ctx context.Context, match func(blockcache.Key) bool) error {
+	if err := s.walkSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.walkSlot.Release(1)
+	hasPinned := false
+	err := s.cache.Evict(ctx, match, func(block blockcache.Residence) { hasPinned = hasPinned || block.IsPinned })
+	if err == nil && hasPinned {
+		_, err = s.removeDeletedBlocks(ctx, blockcache.NewPrefixSet(s.pins.GetPrefixes()))
+	}
+	return err
 }
 
 // pollErasureLog only logs a failure, which the next poll makes up for.

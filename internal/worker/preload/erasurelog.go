@@ -19,6 +19,7 @@ const (
 	// These limits keep the log under the size of a control object. A worker that has missed an entry which the log has dropped
 	// erases all its blocks.
 	maxLoggedErasures, maxLoggedDigestBytes = 1024, 96 << 10
+	maxErasedPaths                          = maxLoggedDigestBytes / 2 / digestSize
 	maxLogAttempts                          = 10
 
 	// A digest is the little-endian uint16 length of a path, with prefixFlag for a prefix, and the low 32 bits of its hash. That
@@ -59,18 +60,20 @@ func encodeDigests(selection Selection) (encoded []byte) {
 	return encoded
 }
 
-// newMissedMatcher matches the erasures after the first appliedCount, except those that isApplied accepts. It returns nil if there is none.
-func (l *erasureLog) newMissedMatcher(appliedCount uint64, isApplied func(id string) bool) func(blockcache.Key) bool {
-	if l.Count-appliedCount > uint64(len(l.Erasures)) {
-		return func(blockcache.Key) bool { return true }
-	}
+// listMissed returns the entries after the first appliedCount, and whether the log still has all of them.
+func (l *erasureLog) listMissed(appliedCount uint64) (_ []loggedErasure, isComplete bool) {
+	index := int64(len(l.Erasures)) - int64(l.Count-appliedCount)
+	return l.Erasures[max(index, 0):], index >= 0
+}
+
+func matchAll(blockcache.Key) bool { return true }
+
+// newDigestMatcher returns nil if erasures is empty.
+func newDigestMatcher(erasures []loggedErasure) func(blockcache.Key) bool {
 	isErased, prefixLengths := map[digest]bool{}, map[int]bool{}
-	for _, erasure := range l.Erasures[len(l.Erasures)-int(l.Count-appliedCount):] {
-		if isApplied(erasure.ID) {
-			continue
-		}
-		if len(erasure.Digests) == 0 { // The selection was too large for the log.
-			return func(blockcache.Key) bool { return true }
+	for _, erasure := range erasures {
+		if len(erasure.Digests) == 0 { // The log has dropped them.
+			return matchAll
 		}
 		for encoded := erasure.Digests; len(encoded) >= digestSize; encoded = encoded[digestSize:] {
 			d := digest{binary.LittleEndian.Uint16(encoded), binary.LittleEndian.Uint32(encoded[2:])}
@@ -92,20 +95,21 @@ func (l *erasureLog) newMissedMatcher(appliedCount uint64, isApplied func(id str
 	}
 }
 
-// continues reports whether l has the entries of earlier, unlike a log that was deleted or restored from a backup.
-func (l *erasureLog) continues(earlier *erasureLog) bool {
-	if l.Count < earlier.Count {
-		return false
+// hasEntry reports whether entry number count has id, unlike in a log that was deleted or restored from a backup.
+func (l *erasureLog) hasEntry(count uint64, id string) bool {
+	index := int64(len(l.Erasures)) - int64(l.Count-count) - 1
+	return count <= l.Count && index >= 0 && l.Erasures[index].ID == id
+}
+
+func (l *erasureLog) getLastID() string {
+	if len(l.Erasures) == 0 {
+		return ""
 	}
-	index := int64(len(l.Erasures)) - int64(l.Count-earlier.Count) - 1
-	return index < 0 || len(earlier.Erasures) == 0 || l.Erasures[index].ID == earlier.Erasures[len(earlier.Erasures)-1].ID
+	return l.Erasures[len(l.Erasures)-1].ID
 }
 
 // add drops the digests of the oldest entries before the entries, whose IDs a member needs to skip those that it has applied.
 func (l *erasureLog) add(added loggedErasure) {
-	if len(added.Digests) > maxLoggedDigestBytes/2 {
-		added.Digests = nil
-	}
 	l.FormatVersion, l.Count, l.Erasures = erasureLogFormatVersion, l.Count+1, append(l.Erasures, added)
 	l.Erasures = l.Erasures[max(len(l.Erasures)-maxLoggedErasures, 0):]
 	byteCount := 0

@@ -20,20 +20,19 @@ func TestMissedErasuresMatchOnlyTheirSelections(t *testing.T) {
 	}{
 		{"counted", Selection{Prefixes: []object.Path{"b/counted/"}}},
 		{"missed", Selection{Prefixes: []object.Path{"b/users/42/"}, Paths: []object.Path{"b/file"}}},
-		{"applied", Selection{Prefixes: []object.Path{"b/applied/"}}},
 	} {
 		log.add(loggedErasure{erasure.id, encodeDigests(erasure.selection)})
 	}
-	isApplied := func(id string) bool { return id == "applied" }
-	match := log.newMissedMatcher(1, isApplied)
+	missed, _ := log.listMissed(1)
+	match := newDigestMatcher(missed)
 	for path, expected := range map[object.Path]bool{
-		"b/users/42/a": true, "b/file": true, "b/users/420/a": false, "b/file-2": false, "b/u": false, "b/counted/a": false, "b/applied/a": false,
+		"b/users/42/a": true, "b/file": true, "b/users/420/a": false, "b/file-2": false, "b/u": false, "b/counted/a": false,
 	} {
 		if match(blockcache.Key{Path: path}) != expected {
 			t.Errorf("the match of %s is %t, expected %t", path, !expected, expected)
 		}
 	}
-	if log.newMissedMatcher(2, isApplied) != nil {
+	if missed, _ = log.listMissed(2); newDigestMatcher(missed) != nil {
 		t.Error("a worker that has missed nothing gets a matcher, expected nil")
 	}
 }
@@ -47,7 +46,7 @@ func TestErasureLogIsBoundedAndThenMatchesEverything(t *testing.T) {
 		t.Errorf("the log has %d bytes, expected at most %d", size, store.MaxSmallBodySize)
 	}
 	for appliedCount, expected := range map[uint64]bool{0: true, 1: true, log.Count - 10: false} {
-		if match := log.newMissedMatcher(appliedCount, func(string) bool { return false }); match(blockcache.Key{Path: "b/any"}) != expected {
+		if missed, isComplete := log.listMissed(appliedCount); newDigestMatcher(missed)(blockcache.Key{Path: "b/any"}) != expected || isComplete != (appliedCount > 0) {
 			t.Errorf("after %d of %d erasures the match of any path is %t, expected %t", appliedCount, log.Count, !expected, expected)
 		}
 	}
@@ -60,10 +59,9 @@ func TestReplacedErasureLogIsNoContinuation(t *testing.T) {
 		}
 		return log
 	}
-	earlier := newLog("a b")
 	for ids, expected := range map[string]bool{"a b": true, "a b c": true, "a": false, "a c d": false, "": false} {
-		if log := newLog(ids); log.continues(&earlier) != expected {
-			t.Errorf("continues of %q is %t, expected %t", ids, !expected, expected)
+		if log := newLog(ids); log.hasEntry(2, "b") != expected {
+			t.Errorf("hasEntry of %q is %t, expected %t", ids, !expected, expected)
 		}
 	}
 }

@@ -74,7 +74,7 @@ func StartService(
 	s.registerFreshnessCalls(server)
 	var ctx context.Context
 	ctx, s.cancel = context.WithCancel(context.Background())
-	s.erasures.objects, s.erasures.pending = pins.policy.GetObjects(), map[string]*pendingErasure{}
+	s.erasures.objects, s.erasures.pending = pins.policy.GetObjects(), map[string]pendingErasure{}
 	s.pollErasureLog(ctx)
 	s.background.Go(func() { s.pollErasureLogPeriodically(ctx) })
 	s.background.Go(func() { s.pollPinsPeriodically(ctx) })

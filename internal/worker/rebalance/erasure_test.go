@@ -24,9 +24,9 @@ func TestNoErasedBlockIsImported(t *testing.T) {
 	}
 	refusal := must.Get(recipient.Cache.Refuse(t.Context(), func(blockcache.Key) bool { return true }, time.Hour))
 	expectImport("during an erasure", false)
-	recipient.Cache.SetErasureCount(t.Context(), 1)
+	recipient.Cache.SetErasureCount(t.Context(), 1, "id")
 	refusal.End()
 	expectImport("after an erasure that the source has missed", false)
-	source.Cache.SetErasureCount(t.Context(), 1)
+	source.Cache.SetErasureCount(t.Context(), 1, "id")
 	expectImport("once both have applied it", true)
 }

@@ -3,12 +3,10 @@ package preload_test
 import (
 	"fmt"
 	"os"
-	"strings"
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
@@ -34,7 +32,7 @@ func interruptEvict(t *testing.T, cluster *localcluster.Cluster, signal os.Signa
 	clustertest.RunCommand(t, cluster, "evict", paths[0])
 }
 
-func TestKnownIssueInterruptedEvictDropsOtherBlocks(t *testing.T) {
+func TestInterruptedEvictKeepsOtherBlocks(t *testing.T) {
 	cluster := startErasureCluster(t, 1)
 	clustertest.RunCommand(t, cluster, "preload", "s3://sample/kept/")
 	paths := make([]string, 9000) // One entry of the log has at most 8,192 digests.
@@ -43,17 +41,16 @@ func TestKnownIssueInterruptedEvictDropsOtherBlocks(t *testing.T) {
 	}
 	interruptEvict(t, cluster, os.Interrupt, paths...)
 	status := clustertest.RunCommand(t, cluster, "status", "s3://sample/kept/")
-	knownissue.Check(t, strings.Contains(status, ": 20 objects"), "an interrupted evict removes no block outside its selection")
+	clustertest.RequireContains(t, status, ": 20 objects")
 }
 
-func TestKnownIssueUnfinishedEvictStopsCaching(t *testing.T) {
+func TestCachingResumesAfterKilledEvict(t *testing.T) {
 	cluster := startErasureCluster(t, 1)
 	interruptEvict(t, cluster, os.Kill, "s3://sample/erased/")
-	err := clustertest.NewCommand(t, cluster, "preload", "s3://sample/erased/").Run()
-	knownissue.Check(t, err == nil, "a selection can be cached after an evict of it has succeeded")
+	clustertest.RunCommand(t, cluster, "preload", "s3://sample/erased/")
 }
 
-func TestKnownIssueOldErasureCountHidesNewErasure(t *testing.T) {
+func TestOldErasureCountHidesNoNewErasure(t *testing.T) {
 	cluster := startErasureCluster(t, 1)
 	absent, direct := cluster.Workers[0], clustertest.NewS3Client(t, cluster.StoreEndpoint, cluster.AccessKeyID, cluster.Secret)
 	clustertest.RunCommand(t, cluster, "evict", "s3://sample/kept/")
@@ -69,5 +66,7 @@ func TestKnownIssueOldErasureCountHidesNewErasure(t *testing.T) {
 	}
 	clustertest.RequireNoError(t, absent.Restart(t.Context()))
 	clustertest.RunCommand(t, cluster, "evict", "s3://sample/kept/") // Every member applies the log.
-	knownissue.Check(t, !hasKeyOnDisk(t, absent.DataDirectory, "erased/"), "a stopped worker applies the erasures of a log that was deleted and started again")
+	if hasKeyOnDisk(t, absent.DataDirectory, "erased/") {
+		t.Error("the worker has kept the blocks of an erasure of the new log")
+	}
 }
