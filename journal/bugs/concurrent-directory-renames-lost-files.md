@@ -19,6 +19,7 @@ file names the directories merged. A rename that failed at one copy left the oth
 
 **Tests.** `TestRenamesOfTwoMounts`, `TestRenamesOnStoreWithoutConditions/one-destination` and `TestClaimOfPausedMountExpires` failed without the fix. The first has the seeded comparison of two concurrent
 operations with both of their orders in a local directory. It had 40 seeds of renames then, of which 18 failed. `TestOneTokenHasClaimUntilReleaseOrExpiry` covers the expiry and its race with a renewal.
+`TestConcurrentDirectoryRenamesOnMounts` runs the race on MinIO and versitygw.
 
 **Cost.** Two PUTs, two parallel releases of a GET and a DELETE each, and one LIST for the directory's time. A directory of 10 files took 383, 343 and 306 ms before, and 498, 519 and 479 ms now
 (medians of 7, alternating, with `up`'s latency). A rename of a directory now needs the control prefix's bucket to be available.
