@@ -75,7 +75,8 @@ func (c *Client) copyWhole(ctx context.Context, destination, source Path, option
 		ReplaceAttributes: options.Attributes != "",
 		PutOptions: PutOptions{
 			Attributes: options.Attributes, Properties: options.properties, Retention: options.Retention, Confirmer: object.LocalCaller,
-			Conditions: options.getConditions(),
+			RepeatsUnknownOutcome: true,
+			Conditions:            options.getConditions(),
 		},
 	}
 	if !options.SourceETag.IsZero() {

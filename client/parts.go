@@ -60,7 +60,7 @@ func (w *PartWriter) Commit(ctx context.Context, partETags []ETag, options PutOp
 	for index, partETag := range partETags {
 		parts[index].Number, parts[index].ETag = index+1, partETag
 	}
-	options.Confirmer = object.LocalCaller
+	options.Confirmer, options.RepeatsUnknownOutcome = object.LocalCaller, true
 	err = retryUnapplied(ctx, w.client.retryTimeout, func() (err error) {
 		etag, err = w.client.router.CompleteUpload(ctx, w.upload, parts, options.GetMutationOptions())
 		return err

@@ -21,7 +21,7 @@ type (
 	// Bucket has the fields Name and CreatedAt.
 	Bucket = object.Bucket
 	// PutOptions has the fields Attributes, Conditions, Retention and KeepsMetadata, which keeps the tags and the storage
-	// class of the version that Conditions.IfMatch names. The client sets Confirmer.
+	// class of the version that Conditions.IfMatch names. The client sets Confirmer and RepeatsUnknownOutcome.
 	PutOptions = object.PutOptions
 	// WriteConditions has the fields IfMatch (an ETag's text) and IfNoneMatch (only "*"). The store evaluates them.
 	WriteConditions = object.WriteConditions

@@ -41,7 +41,7 @@ type upload struct {
 }
 
 func (c *Client) newUpload(ctx context.Context, path Path, options PutOptions) *upload {
-	options.Confirmer = object.LocalCaller
+	options.Confirmer, options.RepeatsUnknownOutcome = object.LocalCaller, true
 	u := &upload{
 		router: c.router, path: path, options: options, retryTimeout: c.retryTimeout, budget: semaphore.NewWeighted(maxBytesInFlight),
 	}

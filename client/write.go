@@ -50,7 +50,7 @@ func (c *Client) DeleteIf(ctx context.Context, path Path, conditions WriteCondit
 
 // DeleteWith is Delete with options.
 func (c *Client) DeleteWith(ctx context.Context, path Path, options DeleteOptions) error {
-	sent := object.MutationOptions{Conditions: options.Conditions, Retention: options.Retention, Confirmer: object.LocalCaller}
+	sent := object.MutationOptions{Conditions: options.Conditions, Retention: options.Retention, RepeatsUnknownOutcome: true, Confirmer: object.LocalCaller}
 	if options.IfSameWrite.Exists() {
 		sent.WriteHash = options.IfSameWrite.HashWrite()
 	}

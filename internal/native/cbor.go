@@ -37,6 +37,7 @@ func (a *arguments) getUpload() object.Upload { return object.Upload{Path: a.Pat
 func newMutationArguments(path object.Path, options object.MutationOptions) arguments {
 	in := arguments{Path: path, WriteHash: options.WriteHash}
 	in.Options.Conditions, in.Options.Retention, in.Options.Confirmer = options.Conditions, options.Retention, options.Confirmer
+	in.Options.RepeatsUnknownOutcome = options.RepeatsUnknownOutcome
 	return in
 }
 

@@ -102,6 +102,8 @@ type CopySource struct {
 type MutationOptions struct {
 	Conditions WriteConditions
 	Retention  Retention
+	// RepeatsUnknownOutcome makes a worker repeat a store request of unknown outcome once, under the same condition.
+	RepeatsUnknownOutcome bool
 	// WriteHash, unless it is 0, makes a delete through the cache fail with ErrPreconditionFailed unless the stored version
 	// has this Info.HashWrite.
 	WriteHash uint64
@@ -123,6 +125,8 @@ type PutOptions struct {
 	Inheritance Inheritance `cbor:",omitzero"`
 	// Checksum has the algorithm and the type that an S3 client has chosen for CreateUpload. Each part then needs a checksum.
 	Checksum Checksum `cbor:",omitzero"`
+	// RepeatsUnknownOutcome is that of MutationOptions.
+	RepeatsUnknownOutcome bool `cbor:",omitzero"`
 	// ExpectedSize, if it is not 0, lets the Go client choose parts that hold an object of over 7.8 TiB. It is not checked.
 	ExpectedSize int64     `cbor:"-"`
 	Confirmer    Confirmer `cbor:"-"`
@@ -130,7 +134,7 @@ type PutOptions struct {
 
 // GetMutationOptions returns the options that every mutation of a path has.
 func (o *PutOptions) GetMutationOptions() MutationOptions {
-	return MutationOptions{Conditions: o.Conditions, Retention: o.Retention, Confirmer: o.Confirmer}
+	return MutationOptions{Conditions: o.Conditions, Retention: o.Retention, RepeatsUnknownOutcome: o.RepeatsUnknownOutcome, Confirmer: o.Confirmer}
 }
 
 // CopyOptions are the options of Writer.Copy.

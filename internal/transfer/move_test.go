@@ -257,7 +257,7 @@ func TestMover(t *testing.T) {
 		f.putObject("a", "1", "")
 		f.putObject("c", "2", "")
 		_, err := f.control.AddFault(f.Context(), emulator.Fault{
-			Kind: emulator.FaultError, Operations: []string{"DeleteObject"}, Prefix: f.prefix + "a", Count: 1,
+			Kind: emulator.FaultError, Operations: []string{"DeleteObject"}, Prefix: f.prefix + "a", Count: 2, // The worker repeats it once.
 		})
 		f.expectError(err, nil)
 		_, err = mover.Move(f.Context(), f.newPairs("a", "b"))

@@ -498,21 +498,34 @@ func testOwnLateUpload(f fixture) {
 	}
 }
 
-// A call must fail while the store can still apply one of its attempts.
+// A call must fail if both requests of its worker fail, since the store can still apply them.
 func testPendingAttempt(f fixture) {
 	a := f.newAgent()
 	f.put("state", []byte("idle"))
 	descriptor := f.openInAgent(a, "state", unix.O_WRONLY|unix.O_TRUNC)
 	f.writeInAgent(a, descriptor, "running")
-	f.addFault(emulator.FaultApplyLate, 1, "PutObject")
+	f.addFault(emulator.FaultApplyLate, 2, "PutObject")
 	f.closeInAgent(a, descriptor, unix.EIO)
 	f.checkContent("state", "running") // A shell would have ignored the error.
 
-	f.addFault(emulator.FaultApplyLate, 1, "DeleteObject")
+	f.addFault(emulator.FaultApplyLate, 2, "DeleteObject")
 	f.checkError(syscall.Unlink(f.getPath("state")), syscall.EIO)
 	f.put("applied", nil)
 	f.addFault(emulator.FaultLoseResponse, 1, "DeleteObject")
 	f.check(syscall.Unlink(f.getPath("applied")))
+
+	// After one failed request the call succeeds, and that request cannot undo a later write of the earlier bytes.
+	for operation, change := range map[string]func(path string) error{
+		"PutObject":    func(path string) error { return os.WriteFile(path, []byte("running"), 0o644) },
+		"DeleteObject": syscall.Unlink,
+	} {
+		f.put(operation, []byte("idle"))
+		f.addFault(emulator.FaultApplyLate, 1, operation)
+		f.check(change(f.getPath(operation)))
+		f.put(operation, []byte("idle"))
+		f.clearFaults()
+		f.checkStored(operation, "idle")
+	}
 }
 
 // The version that a file was opened on is no evidence that its upload was applied.

@@ -71,7 +71,7 @@ var ErrImmutable = object.ErrAccessDenied.Withf("the file exists and is under an
 //
 // Every mutation carries a condition that was chosen while its client still waited. So however late it reaches the store,
 // it cannot overwrite a write that started after the client gave up, unless that has the same ETag. See layout.go.
-// A mutation is resent only after a response that proves it was not applied.
+// It resends a mutation only after a response that proves it was not applied. See also unknown.go.
 //
 // With a trash, every attempt that replaces a version follows its own HEAD, which has found that version exempt or copied.
 // The store compares only the ETag, so neither a guess nor an earlier HEAD shows that the attributes are unchanged.

@@ -19,6 +19,9 @@ type mutation struct {
 	bodySize int64
 	body     *spool // nil unless it is a PUT
 	send     func(context.Context, object.WriteConditions) (object.ETag, error)
+	// isResult, unless it is nil, reports whether stored, which is zero for an absence, may count as the mutation's result.
+	// Another client's equal write may not if the client has a condition: both would then have won.
+	isResult func(ctx context.Context, stored object.Info) bool
 	// properties are those that the client has named, if the request has any.
 	properties object.Properties
 	// attributes are those of the new version, or nil if the request does not name them.
@@ -240,14 +243,25 @@ func (w *Writer) explainInterruption(ctx context.Context, m *mutation, condition
 	return cause
 }
 
-// sendAttempt sends m once. It returns an ETag only if no earlier request of this worker can destroy that version.
+// sendAttempt sends m with conditions. It returns an ETag only if no known earlier request can destroy that version.
 func (w *Writer) sendAttempt(ctx context.Context, m *mutation, conditions object.WriteConditions) (object.ETag, error) {
+	etag, isAtRisk, err := w.sendOnce(ctx, m, conditions)
+	if getOutcome(err) == outcomeUnknown && m.options.RepeatsUnknownOutcome {
+		etag, isAtRisk, err = w.resolveUnknownOutcome(ctx, m, conditions, err)
+	}
+	if isAtRisk {
+		return w.changeETag(ctx, m, etag)
+	}
+	return etag, err
+}
+
+func (w *Writer) sendOnce(ctx context.Context, m *mutation, conditions object.WriteConditions) (_ object.ETag, isAtRisk bool, _ error) {
 	request := &storeRequest{path: m.path, ifMatch: conditions.IfMatch, optionsHash: m.optionsHash}
 	if replaced := object.ParseETag(conditions.IfMatch); replaced.IsSinglePart() && m.body != nil && m.body.contentMD5 != nil {
 		request.keepsBytes = [md5.Size]byte(m.body.contentMD5.Sum(nil)) == replaced.Digest
 	}
 	m.admitAttempt = func() error { return w.admitAttempt(ctx, m, request) }
-	etag, isAtRisk, err := w.sendRequest(ctx, request, func() (object.ETag, error) {
+	return w.sendRequest(ctx, request, func() (object.ETag, error) {
 		if !m.isStreaming() {
 			if err := m.admitAttempt(); err != nil {
 				return object.ETag{}, err
@@ -255,10 +269,6 @@ func (w *Writer) sendAttempt(ctx context.Context, m *mutation, conditions object
 		}
 		return m.send(ctx, conditions)
 	})
-	if isAtRisk {
-		return w.changeETag(ctx, m, etag)
-	}
-	return etag, err
 }
 
 func (w *Writer) sendMutation(ctx context.Context, m *mutation, conditions object.WriteConditions) (err error) {

@@ -60,33 +60,42 @@ func (w *Writer) runPut(ctx context.Context, m *mutation, options object.PutOpti
 	if !isImmutableRefusal(err) || m.found.Size != m.bodySize {
 		return etag, err
 	}
-	version, err := w.acceptRepetition(ctx, m.path, m.Conditions, err, func(stored object.Info) bool {
-		return hasRequestedMetadata(stored.Attributes, options.Attributes, options.Properties) && m.body.hasETag(stored.ETag)
-	})
+	version, err := w.acceptRepetition(ctx, m.path, m.Conditions, err, func(stored object.Info) bool { return m.isPutOf(stored, options) })
 	return version.ETag, err
+}
+
+// isPutOf reports whether stored has all that the PUT m with options stores.
+func (m *mutation) isPutOf(stored object.Info, options object.PutOptions) bool {
+	return hasRequestedMetadata(stored.Attributes, options.Attributes, options.Properties) && m.body.hasETag(stored.ETag)
 }
 
 // acceptRepeatedCopy follows the refusal err of a copy whose own conditions are conditions.
 func (w *Writer) acceptRepeatedCopy(
 	ctx context.Context, path object.Path, source object.CopySource, options object.CopyOptions, conditions object.WriteConditions, err error,
 ) (object.Fingerprint, error) {
-	return w.acceptRepetition(ctx, path, conditions, err, func(stored object.Info) bool {
-		copied, err := w.config.Store.Head(ctx, source.Path)
-		if options.ReplaceAttributes {
-			copied.Attributes = options.Attributes
-		}
-		return err == nil && source.Path != path && source.Conditions.Check(copied.Fingerprint) == nil && copied.ETag == stored.ETag &&
-			hasRequestedMetadata(stored.Attributes, copied.Attributes, options.Properties)
-	})
+	return w.acceptRepetition(ctx, path, conditions, err, func(stored object.Info) bool { return w.isCopyOf(ctx, stored, path, source, options) })
+}
+
+// isCopyOf reports whether stored, which is at path, has all that a copy of source with options stores.
+func (w *Writer) isCopyOf(ctx context.Context, stored object.Info, path object.Path, source object.CopySource, options object.CopyOptions) bool {
+	copied, err := w.config.Store.Head(ctx, source.Path)
+	if options.ReplaceAttributes {
+		copied.Attributes = options.Attributes
+	}
+	return err == nil && source.Path != path && source.Conditions.Check(copied.Fingerprint) == nil && copied.ETag == stored.ETag &&
+		hasRequestedMetadata(stored.Attributes, copied.Attributes, options.Properties)
 }
 
 // acceptRepeatedCompletion follows the refusal err of a completion. An upload that still exists is another write.
 func (w *Writer) acceptRepeatedCompletion(
 	ctx context.Context, upload object.Upload, parts []object.Part, conditions object.WriteConditions, err error,
 ) (object.ETag, error) {
-	version, err := w.acceptRepetition(ctx, upload.Path, conditions, err, func(stored object.Info) bool {
-		_, err := w.config.Store.ListParts(ctx, upload)
-		return errors.Is(err, object.ErrNoSuchUpload) && stored.ETag == object.ComputeMultipartETag(parts)
-	})
+	version, err := w.acceptRepetition(ctx, upload.Path, conditions, err, func(stored object.Info) bool { return w.isCompletionOf(ctx, stored, upload, parts) })
 	return version.ETag, err
+}
+
+// isCompletionOf reports whether upload has been completed with parts, and has become stored.
+func (w *Writer) isCompletionOf(ctx context.Context, stored object.Info, upload object.Upload, parts []object.Part) bool {
+	_, err := w.config.Store.ListParts(ctx, upload)
+	return errors.Is(err, object.ErrNoSuchUpload) && stored.ETag == object.ComputeMultipartETag(parts)
 }

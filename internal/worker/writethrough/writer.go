@@ -166,6 +166,9 @@ func (w *Writer) Put(ctx context.Context, path object.Path, body object.Body, op
 			path:    path, options: options.GetMutationOptions(), bodySize: body.Size, body: spooled,
 			properties: options.Properties, attributes: &options.Attributes, optionsHash: hashOptions(options),
 		}
+		m.isResult = func(_ context.Context, stored object.Info) bool {
+			return options.Conditions == object.WriteConditions{} && m.isPutOf(stored, options)
+		}
 		m.send = func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
 			var lateConfirmer object.Confirmer
 			if m.isStreaming() {
@@ -235,6 +238,10 @@ func (w *Writer) Copy(
 		}
 		return version.ETag, err
 	}
+	m.isResult = func(ctx context.Context, stored object.Info) bool {
+		version = stored.Fingerprint
+		return options.Conditions == object.WriteConditions{} && w.isCopyOf(ctx, stored, path, source, options)
+	}
 	etag, err := w.run(ctx, m)
 	version.ETag = etag
 	if failure, ok := errors.AsType[sourceError](err); ok {
@@ -252,9 +259,15 @@ func (w *Writer) Copy(
 func (w *Writer) Delete(ctx context.Context, path object.Path, options object.MutationOptions) error {
 	machine := Machine{Kind: KindDelete, Conditions: options.Conditions, WriteHash: options.WriteHash, IsUnconditional: w.config.Capabilities.IgnoresDeleteConditions}
 	_, err := w.config.Admit(ctx, path, func(ctx context.Context) (object.ETag, error) {
-		return w.run(ctx, &mutation{Machine: machine, path: path, options: options, send: func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
-			return object.ETag{}, w.config.Store.Delete(ctx, path, object.MutationOptions{Conditions: conditions})
-		}})
+		return w.run(ctx, &mutation{
+			Machine: machine, path: path, options: options,
+			send: func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
+				return object.ETag{}, w.config.Store.Delete(ctx, path, object.MutationOptions{Conditions: conditions})
+			},
+			isResult: func(_ context.Context, stored object.Info) bool {
+				return options.Conditions == object.WriteConditions{} && !stored.Exists()
+			},
+		})
 	})
 	return err
 }
@@ -270,12 +283,20 @@ func (w *Writer) CompleteUpload(
 	complete := func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
 		return w.config.Store.CompleteUpload(ctx, upload, parts, object.MutationOptions{Conditions: conditions, Checksum: checksum})
 	}
-	etag, err := w.Commit(ctx, upload.Path, OperationComplete, options, complete)
+	commit := func() (object.ETag, error) {
+		return w.run(ctx, &mutation{
+			Machine: w.newMachine(OperationComplete, options), path: upload.Path, options: options, send: complete,
+			isResult: func(ctx context.Context, stored object.Info) bool {
+				return w.isCompletionOf(ctx, stored, upload, parts)
+			},
+		})
+	}
+	etag, err := commit()
 	if isImmutableRefusal(err) {
 		return w.acceptRepeatedCompletion(ctx, upload, parts, options.Conditions, err)
 	}
 	if isBadRequest(err) && w.addMissingChecksums(ctx, upload, parts) {
-		etag, err = w.Commit(ctx, upload.Path, OperationComplete, options, complete)
+		etag, err = commit()
 	}
 	if err == nil {
 		w.config.Cache.RecordCompletion(ctx, upload, parts, etag)
