@@ -20,7 +20,8 @@ type TrashEntry = native.TrashEntry
 
 // RestoreOptions are the options of Client.RestoreFromTrash.
 type RestoreOptions struct {
-	// ID selects a copy. The default is the newest.
+	// ID selects a copy. The default is the newest. If that has the reason "replaced", it replaces its own path only by its ID:
+	// the call can be meant to undo the restore that has made that copy, or to repeat it.
 	ID string
 	// Destination is where the copy is written. The default is its own path. A final slash makes it a directory,
 	// in which the copy keeps its name.
@@ -80,6 +81,10 @@ func (c *Client) RestoreFromTrash(ctx context.Context, path Path, options Restor
 	destination := cmp.Or(options.Destination, path)
 	if strings.HasSuffix(string(destination), "/") {
 		destination += path[strings.LastIndexByte(string(path), '/')+1:]
+	}
+	if options.Replace && options.ID == "" && destination == path && entry.Reason == object.RetainReplaced.String() {
+		return TrashEntry{}, object.ErrInvalidArgument.Withf("the newest copy of s3://%s, with ID %s, is the version that an earlier restore "+
+			"has replaced or tried to replace; select a copy by its ID", path, entry.ID)
 	}
 	if err := c.Sync(ctx, destination); err != nil {
 		return TrashEntry{}, err

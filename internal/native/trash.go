@@ -73,10 +73,12 @@ func (r *TrashPageRequest) Selects(path object.Path) bool {
 
 // TrashCursor is the position after an entry that the caller has received, so it reveals no other name.
 type TrashCursor struct {
-	// LocationIndex counts the locations of the bucket that have been read to their end.
-	LocationIndex int
-	Path          object.Path
-	ID            string
+	// LocationHash identifies the location of the entry. Those with lower hashes have been read to their end.
+	LocationHash string
+	Path         object.Path
+	ID           string
+	// IsHashed is the form of the entry's name.
+	IsHashed bool
 }
 
 // TrashPage has the listed or purged entries of one call.

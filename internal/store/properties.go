@@ -162,13 +162,14 @@ func (c *Client) resolveProperties(ctx context.Context, path object.Path, option
 	return attributes, err
 }
 
-// resolveCopyProperties is resolveProperties for CopyObject, which keeps tags and annotations itself, but not a redirect.
+// resolveCopyProperties is resolveProperties for CopyObject, which keeps tags and annotations itself, but not a redirect,
+// nor Expires on MinIO.
 func (c *Client) resolveCopyProperties(ctx context.Context, path object.Path, options *object.CopyOptions) error {
 	if !options.ReplaceTags {
 		options.Inheritance.Properties &^= object.PropertyTags
 	}
 	attributes, err := c.resolveProperties(ctx, path, &options.PutOptions)
-	if !options.ReplaceAttributes && attributes.Get(redirectAttribute) != "" {
+	if !options.ReplaceAttributes && (attributes.Get(redirectAttribute) != "" || attributes.Get("expires") != "") {
 		options.ReplaceAttributes, options.Attributes = true, attributes
 	}
 	return err

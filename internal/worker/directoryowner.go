@@ -21,6 +21,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/ring"
+	"github.com/loxbridge/ringcache/internal/worker/prefixpolicy"
 )
 
 // directoryOwner is the content of owner.json: the cluster that last used a data directory.
@@ -95,6 +96,7 @@ func (o directoryOwner) isSameCluster(current directoryOwner, readClusterID func
 
 // movePinsAside keeps the pins of another cluster out of this one.
 func (d *claimedDirectory) movePinsAside() {
+	_ = os.Remove(d.pinsPath + prefixpolicy.SnapshotSuffix) // A leftover applies only until the first read of the policy.
 	backupPath := d.pinsPath + ".other-cluster"
 	if err := os.Rename(d.pinsPath, backupPath); err == nil {
 		d.logger.Warn("the data directory is from another cluster, whose pins do not apply", "moved_to", backupPath)

@@ -10,4 +10,4 @@
 
 **Test.** `TestPreloadLeavesFirstListing` fails without it.
 
-**Cost.** An internal listing can come from the cache, so `preload` and `pin` can omit a file that was written directly within the staleness bound. They load no wrong bytes.
+**Wrong guess.** An internal listing seemed free to come from an ancestor's view, and so to miss a dataset that was just uploaded. A trial showed that it does not: it follows the rule of a first listing, and only leaves no record.

@@ -233,3 +233,21 @@ func TestRestrictedKeyNeitherChangesNorSeesOtherRules(t *testing.T) {
 		t.Errorf("the key lists %v (%v) and its ring has %v, expected only the rule above its grant", rules, err, team.Ring().Policy)
 	}
 }
+
+func TestPolicyFileAndRingConverge(t *testing.T) {
+	f := startPolicyFixture(t)
+	control := f.direct
+	control.Bucket = localcluster.ControlBucket
+	f.run("policy", "set", f.formatURL("data/"), "--staleness=0")
+	_, backup, err := control.TryGet("policy.json", object.GetOptions{})
+	clustertest.RequireNoError(t, err)
+	f.run("policy", "rm", f.formatURL("data/"))
+
+	control.Put("policy.json", backup)
+	storetest.WaitUntil(t, "the restored rule is in force", func() bool { return strings.Contains(f.run("policy", "ls"), f.formatURL("data/")) })
+	control.Delete("policy.json")
+	storetest.WaitUntil(t, "policy.json has the rule again", func() bool {
+		_, stored, _ := control.TryGet("policy.json", object.GetOptions{})
+		return strings.Contains(stored, string(f.direct.Path("data/")))
+	})
+}

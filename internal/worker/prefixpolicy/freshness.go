@@ -43,24 +43,28 @@ func (d Document) GetFreshness() *freshness.Policy {
 	return policy
 }
 
-// SetFreshness gives prefix the rule, or removes its rule if that is nil. inForce is the ring's policy, which replaces the
-// rules of a Document that was deleted or restored from a backup. d is of no use after an error.
-func (d *Document) SetFreshness(prefix object.Path, rule *freshness.Rule, inForce *freshness.Policy) error {
-	if inForce.GetVersion() > d.FreshnessVersion {
-		for escaped := range d.Rules {
-			d.setFreshnessField(escaped, nil)
-		}
-		for _, kept := range inForce.Rules {
+// reconcile makes the ring adopt the rules of a Document that was restored from a backup or edited by hand. inForce is the ring's
+// policy from before the read of d. A Document that was deleted gets those rules, because it would otherwise end strict ones.
+func (d *Document) reconcile(inForce *freshness.Policy, exists bool) {
+	if d.FreshnessVersion > inForce.GetVersion() {
+		return
+	}
+	if !exists {
+		for _, kept := range inForce.GetRules() {
 			d.setFreshnessField(escapePrefix(kept.Prefix), &kept)
 		}
-		d.FreshnessVersion = inForce.Version
 	}
+	d.FreshnessVersion = inForce.GetVersion()
+	if !slices.Equal(d.GetFreshness().GetRules(), inForce.GetRules()) {
+		d.FreshnessVersion++
+	}
+}
+
+// SetFreshness gives prefix the rule, or removes its rule if that is nil. d is of no use after an error.
+func (d *Document) SetFreshness(prefix object.Path, rule *freshness.Rule) error {
 	escaped := escapePrefix(prefix)
 	previous := d.Rules[escaped]
-	d.setFreshnessField(escaped, rule)
-	// An edit by hand changes the rules without their version.
-	isEdited := d.FreshnessVersion == inForce.GetVersion() && !slices.Equal(d.GetFreshness().GetRules(), inForce.GetRules())
-	if d.Rules[escaped] != previous || isEdited {
+	if d.setFreshnessField(escaped, rule); d.Rules[escaped] != previous {
 		d.FreshnessVersion++
 	}
 	rules, size := d.GetFreshness().GetRules(), 0

@@ -17,9 +17,10 @@ func TestFreshnessIsIndependentOfPinsAndOutlivesTheObject(t *testing.T) {
 	objects := &controlObject{data: []byte(`{"format_version":1,"version":7,"rules":{"bucket/a/b/":{"pin":true}}}`), etag: object.ParseETag("old")}
 	store := NewStore(objects)
 	var inForce *freshness.Policy
+	store.GetInForce = func() *freshness.Policy { return inForce }
 	apply := func(prefix object.Path, rule *freshness.Rule, expectedVersion uint64, expectedRules ...freshness.Rule) {
 		t.Helper()
-		check(t, store.Update(t.Context(), func(d *Document) error { return d.SetFreshness(prefix, rule, inForce) }))
+		check(t, store.Update(t.Context(), func(d *Document) error { return d.SetFreshness(prefix, rule) }))
 		reader := NewStore(objects)
 		check(t, reader.Refresh(t.Context()))
 		inForce = reader.GetLatest().GetFreshness()
@@ -80,7 +81,33 @@ func TestFreshnessRulesHaveALimit(t *testing.T) {
 	for _, prefix := range generatePrefixes(MaxFreshnessRuleCount) {
 		document.setFreshnessField(escapePrefix(prefix), &freshness.Rule{})
 	}
-	if err := document.SetFreshness("bucket/more", &freshness.Rule{}, nil); !errors.Is(err, object.ErrInvalidArgument) {
+	if err := document.SetFreshness("bucket/more", &freshness.Rule{}); !errors.Is(err, object.ErrInvalidArgument) {
 		t.Errorf("a rule beyond the limit returned %v, expected ErrInvalidArgument", err)
+	}
+}
+
+func TestEveryUpdateReconcilesTheDocumentWithTheRing(t *testing.T) {
+	inForce := &freshness.Policy{Version: 5, Rules: []freshness.Rule{{Prefix: "bucket/ring/"}}}
+	fromFile := &freshness.Policy{Version: 6, Rules: []freshness.Rule{{Prefix: "bucket/file/"}}}
+	for name, testCase := range map[string]struct {
+		data     []byte
+		expected *freshness.Policy
+	}{
+		"deleted":  {nil, inForce},
+		"restored": {[]byte(`{"format_version":3,"freshness_version":2,"rules":{"bucket/file/":{"staleness":"0"}}}`), fromFile},
+		"edited":   {[]byte(`{"format_version":3,"freshness_version":5,"rules":{"bucket/file/":{"staleness":"0"}}}`), fromFile},
+		"newer":    {[]byte(`{"format_version":3,"freshness_version":6,"rules":{"bucket/file/":{"staleness":"0"}}}`), fromFile},
+	} {
+		objects := &controlObject{data: testCase.data}
+		if testCase.data != nil {
+			objects.etag = object.ParseETag("old")
+		}
+		store := NewStore(objects)
+		store.GetInForce = func() *freshness.Policy { return inForce }
+		check(t, store.Update(t.Context(), func(d *Document) error { return d.SetPinned([]object.Path{"bucket/a/"}, true) }))
+		hasDiffered, err := store.Reconcile(t.Context())
+		if actual := store.GetLatest().GetFreshness(); hasDiffered || err != nil || objects.writeCount != 1 || !reflect.DeepEqual(actual, testCase.expected) {
+			t.Errorf("%s: the policy is %v after %d writes (%v), expected %v after 1", name, actual, objects.writeCount, err, testCase.expected)
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/loxbridge/ringcache/internal/freshness"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/timeouts"
@@ -28,6 +29,10 @@ type ControlObjects interface {
 
 // Store is a worker's access to the Document. It is safe for concurrent use.
 type Store struct {
+	// GetInForce, unless it is nil, returns the ring's policy, with which each update reconciles the Document. It must be set
+	// before concurrent calls.
+	GetInForce func() *freshness.Policy
+
 	objects ControlObjects
 	// requestSlot lets one request run at a time, so latest never returns to an earlier answer of the store.
 	requestSlot *semaphore.Weighted
@@ -40,6 +45,8 @@ type Store struct {
 type storedDocument struct {
 	Document
 	etag object.ETag
+	// isFromStore is false before the first read.
+	isFromStore bool
 }
 
 // NewStore returns a Store that has no rules until its first Refresh or Update.
@@ -64,6 +71,16 @@ func (s *Store) Refresh(ctx context.Context) error {
 		}
 		return s.read(ctx)
 	})
+}
+
+// Reconcile is Refresh, and also ends a difference between the Document and the ring that no update has caused. It reports
+// whether it has found one.
+func (s *Store) Reconcile(ctx context.Context) (hasDiffered bool, err error) {
+	err = s.Update(ctx, func(document *Document) error {
+		hasDiffered = document.FreshnessVersion != s.GetLatest().FreshnessVersion
+		return nil
+	})
+	return hasDiffered, err
 }
 
 // Update applies edit to the store's Document, and writes the result if it differs. It can call edit several times, also on
@@ -113,11 +130,16 @@ func IsTransient(err error) bool {
 
 // tryUpdate takes a nil confirmer if no client has asked for the change.
 func (s *Store) tryUpdate(ctx context.Context, confirmer object.Confirmer, edit func(*Document) error) error {
+	var inForce *freshness.Policy
+	if s.GetInForce != nil {
+		inForce = s.GetInForce()
+	}
 	if err := s.read(ctx); err != nil {
 		return err
 	}
 	previous := s.latest.Load()
 	next := previous.clone()
+	next.reconcile(inForce, !previous.etag.IsZero())
 	if err := edit(&next); err != nil || (confirmer == nil && reflect.DeepEqual(next, previous.clone())) {
 		return err
 	}
@@ -133,7 +155,7 @@ func (s *Store) tryUpdate(ctx context.Context, confirmer object.Confirmer, edit 
 	}
 	etag, err := s.objects.WriteObject(ctx, ObjectName, data, previous.etag)
 	if err == nil {
-		s.latest.Store(&storedDocument{next, etag})
+		s.latest.Store(&storedDocument{next, etag, true})
 	}
 	return err
 }
@@ -153,16 +175,16 @@ func (s *Store) readDocument(ctx context.Context) error {
 	case errors.Is(err, object.ErrNotModified):
 		return nil
 	case errors.Is(err, object.ErrNotFound):
-		s.latest.Store(new(storedDocument))
+		s.latest.Store(&storedDocument{isFromStore: true})
 		return nil
 	case err != nil:
 		return err
 	}
 	document, err := decodeDocument(data)
 	if err != nil {
-		return object.ErrInvalidArgument.Withf("%s under the control prefix is not valid: %v; correct or restore it, or delete it and lose its rules",
+		return object.ErrInvalidArgument.Withf("%s under the control prefix is not valid: %v; correct or restore it, or delete it and set its pins and quotas again",
 			ObjectName, err)
 	}
-	s.latest.Store(&storedDocument{document, etag})
+	s.latest.Store(&storedDocument{document, etag, true})
 	return nil
 }

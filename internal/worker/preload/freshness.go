@@ -28,7 +28,7 @@ type Protocol interface {
 // Connect passes the policy to protocol, now and after each poll, which completes a change whose command has failed.
 // It must precede StartService.
 func (p *Pins) Connect(protocol Protocol) {
-	p.protocol = protocol
+	p.protocol, p.policy.GetInForce = protocol, protocol.GetPolicy
 	p.updateProtocol()
 }
 
@@ -104,7 +104,7 @@ func (s *Service) serveSetFreshness(ctx context.Context, caller *auth.Key, mutat
 	}
 	if err == nil {
 		err = s.pins.policy.UpdateForClient(ctx, mutation.Confirmer, func(document *prefixpolicy.Document) error {
-			return document.SetFreshness(request.Prefix, request.Rule, s.pins.protocol.GetPolicy())
+			return document.SetFreshness(request.Prefix, request.Rule)
 		})
 	}
 	if err == nil {

@@ -1,8 +1,10 @@
 package preload
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"time"
@@ -23,6 +25,9 @@ type Pins struct {
 	logger *slog.Logger
 	// importPath is the pins file of an earlier release until it has been imported, and then "".
 	importPath string
+	// snapshotPath is "" if the worker keeps no snapshot. snapshotRequests has capacity 1.
+	snapshotPath     string
+	snapshotRequests chan struct{}
 	// protocol is nil until Connect.
 	protocol Protocol
 	markers  *object.Markers
@@ -31,9 +36,15 @@ type Pins struct {
 }
 
 // LoadPins imports the file at importPath, if there is one, and reads the policy. It logs a failure, which the polls of the
-// Service make up for: a worker without pins still gives right answers.
+// Service make up for. Until then the pins are those of the snapshot beside importPath.
 func LoadPins(ctx context.Context, objects prefixpolicy.ControlObjects, importPath string, logger *slog.Logger) *Pins {
-	p := &Pins{policy: prefixpolicy.NewStore(objects), logger: logger, importPath: importPath}
+	p := &Pins{policy: prefixpolicy.NewStore(objects), logger: logger, importPath: importPath, snapshotRequests: make(chan struct{}, 1)}
+	if importPath != "" {
+		p.snapshotPath = importPath + prefixpolicy.SnapshotSuffix
+		if err := p.policy.LoadSnapshot(p.snapshotPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			logger.Warn("cannot read the snapshot of the pins", "path", p.snapshotPath, "error", err)
+		}
+	}
 	p.poll(ctx)
 	return p
 }
@@ -52,8 +63,42 @@ func (p *Pins) poll(ctx context.Context) {
 			p.importPath = ""
 		}
 	}
-	if err := p.policy.Refresh(ctx); err != nil && ctx.Err() == nil {
+	if err := p.readPolicy(ctx); err != nil && ctx.Err() == nil {
 		p.logger.Warn("cannot read the pins", "error", err)
+	}
+}
+
+func (p *Pins) readPolicy(ctx context.Context) error {
+	if p.protocol == nil || !p.protocol.HoldsLeases() { // This worker can have missed an epoch.
+		return p.policy.Refresh(ctx)
+	}
+	hasDiffered, err := p.policy.Reconcile(ctx)
+	if hasDiffered && err == nil {
+		p.logger.Warn("policy.json was restored, edited or deleted; its freshness rules now apply, and a deleted one has been given those in force",
+			"rule_count", len(p.policy.GetLatest().GetFreshness().GetRules()))
+	}
+	return err
+}
+
+// writeSnapshots runs until ctx ends, so that no call waits for the disk.
+func (p *Pins) writeSnapshots(ctx context.Context) {
+	var written []byte
+	for p.snapshotPath != "" {
+		isLast := ctx.Err() != nil
+		if data := p.policy.EncodeSnapshot(); data != nil && !bytes.Equal(data, written) {
+			if err := prefixpolicy.WriteSnapshot(p.snapshotPath, data); err != nil {
+				p.logger.Warn("cannot write the snapshot of the pins", "path", p.snapshotPath, "error", err)
+			} else {
+				written = data
+			}
+		}
+		if isLast {
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case <-p.snapshotRequests:
+		}
 	}
 }
 
@@ -71,6 +116,10 @@ func (s *Service) applyPins(ctx context.Context) error {
 	}
 	defer s.walkSlot.Release(1)
 	s.pins.updateProtocol()
+	select {
+	case s.pins.snapshotRequests <- struct{}{}:
+	default:
+	}
 	// The policy is in force, so the blocks must follow even if the caller has left.
 	ctx, prefixes := context.WithoutCancel(ctx), s.pins.GetPrefixes()
 	if err := s.applyCapacityLocked(ctx); err != nil || slices.Equal(prefixes, s.appliedPrefixes) {

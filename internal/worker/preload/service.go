@@ -78,6 +78,7 @@ func StartService(
 	s.pollErasureLog(ctx)
 	s.background.Go(func() { s.pollErasureLogPeriodically(ctx) })
 	s.background.Go(func() { s.pollPinsPeriodically(ctx) })
+	s.background.Go(func() { pins.writeSnapshots(ctx) })
 	s.background.Go(func() { s.freePinnedSpacePeriodically(ctx) })
 	s.background.Go(func() { s.followRingPeriodically(ctx) })
 	return s

@@ -77,12 +77,21 @@ func (t *Trash) visitPage(
 	if err := errors.Join(native.AuthorizeName(caller, auth.Write, request.Prefix), validateBucket(request.Prefix)); err != nil {
 		return page, err
 	}
-	if request.ShardIndex < 0 || request.ShardIndex >= native.TrashShardCount || request.Cursor.LocationIndex < 0 {
-		return page, object.ErrInvalidArgument.Withf("shard index %d or location index %d is out of range", request.ShardIndex, request.Cursor.LocationIndex)
+	if request.ShardIndex < 0 || request.ShardIndex >= native.TrashShardCount {
+		return page, object.ErrInvalidArgument.Withf("shard index %d is out of range", request.ShardIndex)
 	}
-	locations := t.listLocations(request.Prefix.Bucket())
-	for ; request.Cursor.LocationIndex < len(locations); request.Cursor = (native.TrashCursor{LocationIndex: request.Cursor.LocationIndex + 1}) {
-		s := getShard(locations[request.Cursor.LocationIndex], request.ShardIndex)
+	locations, err := t.listLocations(ctx, request.Prefix.Bucket())
+	if err != nil {
+		return page, err
+	}
+	for _, location := range locations {
+		locationHash := hashLocation(location)
+		if locationHash < request.Cursor.LocationHash {
+			continue
+		} else if locationHash > request.Cursor.LocationHash {
+			request.Cursor = native.TrashCursor{}
+		}
+		s := getShard(location, request.ShardIndex)
 		for stored, err := range t.listCandidates(ctx, s, &request) {
 			var path object.Path
 			if err == nil {
@@ -95,7 +104,7 @@ func (t *Trash) visitPage(
 			}
 			visit(stored)
 			if page.Entries = append(page.Entries, stored.toEntry(path)); len(page.Entries) == t.maxPageSize {
-				page.Next = &native.TrashCursor{LocationIndex: request.Cursor.LocationIndex, Path: path, ID: stored.String()}
+				page.Next = &native.TrashCursor{LocationHash: locationHash, Path: path, ID: stored.String(), IsHashed: stored.isHashed}
 				return page, nil
 			}
 		}
@@ -114,17 +123,17 @@ func (t *Trash) getPath(ctx context.Context, s shard, stored storedObject) (obje
 // paths, then the hashed ones. An error is the last element.
 func (t *Trash) listCandidates(ctx context.Context, s shard, request *native.TrashPageRequest) iter.Seq2[storedObject, error] {
 	var startAfter object.Path
-	cursorDirectory, isCursorHashed := s.getDirectory(request.Cursor.Path)
-	if request.Cursor.ID != "" {
-		startAfter = cursorDirectory + object.Path(request.Cursor.ID)
+	if cursor := request.Cursor; cursor.IsHashed {
+		startAfter = s.getHashedDirectory(cursor.Path) + object.Path(cursor.ID)
+	} else if cursor.ID != "" {
+		startAfter = object.Path(s) + cursor.Path + "/" + object.Path(cursor.ID)
 	}
 	prefixes := []object.Path{object.Path(s) + request.Prefix, s.getHashedPrefix(request.Prefix.Bucket())}
-	switch {
-	case request.IsExact:
-		directory, _ := s.getDirectory(request.Prefix)
-		prefixes = []object.Path{directory}
-	case !s.canEmbed(request.Prefix), startAfter != "" && isCursorHashed:
-		prefixes = prefixes[1:]
+	if request.IsExact {
+		prefixes = s.listDirectories(request.Prefix)
+	}
+	if request.Cursor.IsHashed || !s.canEmbed(request.Prefix) {
+		prefixes = prefixes[len(prefixes)-1:]
 	}
 	return func(yield func(storedObject, error) bool) {
 		for _, prefix := range prefixes {

@@ -21,11 +21,16 @@ type sourceVersion struct {
 	object.Info
 	// limitedName is the side of the copy that is in the trash, whose rate limit applies.
 	limitedName object.Path
+	// usesDefaultEncryption leaves the encryption of the copy to its bucket.
+	usesDefaultEncryption bool
 }
 
 // getEncryption names the source's KMS key, which a store would otherwise replace by the destination's default.
 // A destination without a storage class is STANDARD.
 func (s *sourceVersion) getEncryption() object.Properties {
+	if s.usesDefaultEncryption {
+		return object.Properties{}
+	}
 	return object.Properties{Encryption: s.Attributes.GetProperties().Encryption}
 }
 
@@ -37,10 +42,11 @@ func (s *sourceVersion) getUploadOptions() object.PutOptions {
 	}
 }
 
-// copyWhole sends one CopyObject, which keeps the tags, and every attribute but a redirect.
+// copyWhole sends one CopyObject, which keeps the tags, and every attribute but a redirect and, on MinIO, Expires.
+// The attributes are sent only for those, because a HEAD can omit metadata that a copy keeps.
 func (t *Trash) copyWhole(ctx context.Context, destination object.Path, source sourceVersion, conditions object.WriteConditions) (object.ETag, error) {
 	options := object.CopyOptions{PutOptions: object.PutOptions{Properties: source.getEncryption(), Conditions: conditions}}
-	if source.Attributes.Get("x-amz-website-redirect-location") != "" {
+	if source.Attributes.Get("x-amz-website-redirect-location") != "" || source.Attributes.Get("expires") != "" {
 		options.ReplaceAttributes, options.Attributes = true, source.Attributes
 	}
 	version, err := t.config.Store.Copy(ctx, destination,

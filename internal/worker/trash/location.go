@@ -39,6 +39,9 @@ func (t *Trash) probeLocation(ctx context.Context, location object.Path) error {
 	}
 	t.reachedBuckets.Store(location.Bucket(), true)
 	details, headErr := t.inspectObject(ctx, name)
+	if headErr == nil {
+		t.encryptingBuckets.Store(location.Bucket(), details.Attributes.GetProperties().Encryption.Algorithm != "")
+	}
 	if err := t.deleteObject(ctx, name); err != nil {
 		return addDiagnosis("a DELETE failed, as under Object Lock, so copies will not expire", err)
 	}
@@ -51,6 +54,19 @@ func (t *Trash) probeLocation(ctx context.Context, location object.Path) error {
 		return addDiagnosis("a HEAD did not report a deleted object as absent", err)
 	}
 	return nil
+}
+
+// encryptsByDefault reports whether location encrypts an object whose write names no encryption. Amazon S3 reports SSE-S3 for every
+// object that has nothing stronger, and a copy that named it would override the default of location.
+func (t *Trash) encryptsByDefault(ctx context.Context, location object.Path) (bool, error) {
+	if _, isKnown := t.encryptingBuckets.Load(location.Bucket()); !isKnown {
+		err := t.probeLocation(ctx, location)
+		if _, isKnown = t.encryptingBuckets.Load(location.Bucket()); !isKnown && isTransient(err) {
+			return false, err
+		}
+	}
+	isEncrypting, _ := t.encryptingBuckets.Load(location.Bucket())
+	return isEncrypting == true, nil
 }
 
 // checkRegion refuses a copy between regions, which moves data across a border, and fails through a VPC endpoint.

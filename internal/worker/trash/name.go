@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -26,6 +27,8 @@ const (
 	recordSuffix    = ".path"
 	// maxIDLength is the length of the longest match of idPattern.
 	maxIDLength = 12 + 1 + 16 + 1 + 22 + 2
+	// nonceTimeLength is the number of hexadecimal digits of the time in a nonce.
+	nonceTimeLength = 14
 )
 
 var idPattern = regexp.MustCompile(`^([0-9]{1,12})-([a-z]{1,16})-([0-9a-f]{22})(-r)?$`)
@@ -35,16 +38,32 @@ type copyID struct {
 	// expiry is in Unix seconds of the store's clock.
 	expiry int64
 	reason string
-	// nonce is the worker's time in microseconds, and 32 random bits.
+	// nonce is a time in microseconds, and 32 random bits. See Trash.newOrderedNonceLocked.
 	nonce string
 	// isRedundant is the suffix -r, which has no effect. Only the copies of releases up to 0.2.0 have it.
 	isRedundant bool
 }
 
-func newNonce() string {
+func newNonce() string { return formatNonce(time.Now()) }
+
+func formatNonce(createdAt time.Time) string {
 	var random [4]byte
 	_, _ = rand.Read(random[:]) // It never fails.
-	return fmt.Sprintf("%014x%x", time.Now().UnixMicro(), random)
+	return fmt.Sprintf("%014x%x", createdAt.UnixMicro(), random)
+}
+
+// newOrderedNonceLocked takes its second from storeTime, so that the clocks of workers do not decide the order of their copies.
+func (t *Trash) newOrderedNonceLocked(storeTime time.Time) string {
+	createdAt := storeTime
+	if now := time.Now(); now.Unix() == storeTime.Unix() {
+		createdAt = now
+	}
+	latest := &t.nonceTimes[uint64(storeTime.Unix())%uint64(len(t.nonceTimes))]
+	if latest.Unix() == storeTime.Unix() && latest.UnixMicro() >= createdAt.UnixMicro() {
+		createdAt = latest.Add(time.Microsecond)
+	}
+	*latest = createdAt
+	return formatNonce(createdAt)
 }
 
 func (id copyID) String() string {
@@ -91,12 +110,26 @@ func (s shard) getHashedPrefix(bucket string) object.Path {
 	return object.Path(string(s) + hashedDirectory + bucket + "/")
 }
 
-// getDirectory returns the prefix that an ID completes to the name of a copy of path.
+func (s shard) getHashedDirectory(path object.Path) object.Path {
+	return s.getHashedPrefix(path.Bucket()) + object.Path(fmt.Sprintf("%x/", sha256.Sum256([]byte(path))))
+}
+
+// getDirectory returns the prefix that an ID completes to the name of a new copy of path. versitygw fails every listing that
+// enters a directory whose name is not UTF-8.
 func (s shard) getDirectory(path object.Path) (directory object.Path, isHashed bool) {
-	if s.canEmbed(path + "/") {
+	if s.canEmbed(path+"/") && utf8.ValidString(string(path)) {
 		return object.Path(s) + path + "/", false
 	}
-	return s.getHashedPrefix(path.Bucket()) + object.Path(fmt.Sprintf("%x/", sha256.Sum256([]byte(path)))), true
+	return s.getHashedDirectory(path), true
+}
+
+// listDirectories returns the prefixes of all copies of path, the hashed one last. Releases up to 0.2.0 embedded a path that is not UTF-8.
+func (s shard) listDirectories(path object.Path) []object.Path {
+	directory, isHashed := s.getDirectory(path)
+	if isHashed && s.canEmbed(path+"/") {
+		return []object.Path{object.Path(s) + path + "/", directory}
+	}
+	return []object.Path{directory}
 }
 
 // storedObject is a copy or a record, as a listing of a shard has it.
@@ -124,9 +157,13 @@ func (s shard) getEmbeddedPath(stored storedObject) object.Path {
 	return stored.directory[len(s) : len(stored.directory)-1]
 }
 
+// toEntry takes the time from the ID, because the restore of a backup gives a copy a later Last-Modified. That is still an upper
+// bound, for the IDs of releases up to 0.2.0, which have their worker's time.
 func (o storedObject) toEntry(path object.Path) native.TrashEntry {
+	microseconds, _ := strconv.ParseInt(o.nonce[:nonceTimeLength], 16, 64) // idPattern has checked it.
+	retainedAt := min(time.UnixMicro(microseconds).Unix(), o.LastModified)
 	return native.TrashEntry{
 		Path: path, ID: o.String(), Size: o.Size, Reason: o.reason,
-		RetainedAt: time.Unix(o.LastModified, 0).UTC(), ExpiresAt: time.Unix(o.expiry, 0).UTC(),
+		RetainedAt: time.Unix(retainedAt, 0).UTC(), ExpiresAt: time.Unix(o.expiry, 0).UTC(),
 	}
 }

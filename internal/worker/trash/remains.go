@@ -12,8 +12,9 @@ import (
 )
 
 // purgeRemains follows the purge of the listed copies of a shard. It removes whatever else has a selected name or its bytes, or fails.
-func (t *Trash) purgeRemains(ctx context.Context, caller *auth.Key, request native.TrashPageRequest, confirmer object.Confirmer) (err error) {
-	for _, location := range t.listLocations(request.Prefix.Bucket()) {
+func (t *Trash) purgeRemains(ctx context.Context, caller *auth.Key, request native.TrashPageRequest, confirmer object.Confirmer) error {
+	locations, err := t.listLocations(ctx, request.Prefix.Bucket())
+	for _, location := range locations {
 		s := getShard(location, request.ShardIndex)
 		if s.canEmbed(request.Prefix) { // A copy in progress fails, and so does its mutation.
 			err = cmp.Or(err, t.abortUploads(ctx, object.Path(s)+request.Prefix, confirmer, func(upload object.PendingUpload) bool {

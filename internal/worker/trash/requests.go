@@ -1,11 +1,11 @@
 package trash
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
 	"iter"
-	"strings"
 
 	"golang.org/x/time/rate"
 
@@ -75,8 +75,17 @@ func (t *Trash) inspectObject(ctx context.Context, name object.Path) (object.Det
 }
 
 func (t *Trash) putText(ctx context.Context, name object.Path, text string) error {
-	return t.sendLimited(ctx, name, func() error {
-		_, err := t.config.Store.Put(ctx, name, object.Body{Reader: strings.NewReader(text), Size: int64(len(text))}, object.PutOptions{})
+	if err := t.waitForRateLimit(ctx, name); err != nil {
+		return err
+	}
+	return t.putTextNow(ctx, name, text)
+}
+
+// putTextNow exempts the first attempt from the rate limit. It passes a bytes.Reader, for which the store client sends the digest
+// that Object Lock requires.
+func (t *Trash) putTextNow(ctx context.Context, name object.Path, text string) error {
+	return t.sendWithRetries(ctx, name, func() error {
+		_, err := t.config.Store.Put(ctx, name, object.Body{Reader: bytes.NewReader([]byte(text)), Size: int64(len(text))}, object.PutOptions{})
 		return err
 	})
 }

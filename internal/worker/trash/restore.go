@@ -3,7 +3,9 @@ package trash
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
 	"errors"
+	"io"
 
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/native"
@@ -65,11 +67,16 @@ func (t *Trash) findCopy(ctx context.Context, path object.Path, id string) (sour
 	if err := validateBucket(path); err != nil {
 		return sourceVersion{}, err
 	}
-	for _, location := range t.listLocations(path.Bucket()) {
-		directory, _ := getShard(location, native.GetTrashShard(path)).getDirectory(path)
-		name := directory + object.Path(id)
-		if details, err := t.inspectObject(ctx, name); !errors.Is(err, object.ErrNotFound) {
-			return sourceVersion{path: name, limitedName: name, Info: details.Info}, err
+	locations, err := t.listLocations(ctx, path.Bucket())
+	if err != nil {
+		return sourceVersion{}, err
+	}
+	for _, location := range locations {
+		for _, directory := range getShard(location, native.GetTrashShard(path)).listDirectories(path) {
+			name := directory + object.Path(id)
+			if details, err := t.inspectObject(ctx, name); !errors.Is(err, object.ErrNotFound) {
+				return sourceVersion{path: name, limitedName: name, Info: details.Info}, err
+			}
 		}
 	}
 	return sourceVersion{}, object.ErrNotFound.Withf("the trash has no copy of s3://%s with ID %s", path, id)
@@ -96,8 +103,12 @@ func (t *Trash) copyOut(
 			return t.copyWhole(ctx, destination, source, conditions)
 		})
 	case isSmall, capabilities.IgnoresCompleteConditions && source.Size <= maxPutSize:
+		digest, err := t.computeMD5(ctx, source.path)
+		if err != nil {
+			return object.ETag{}, err
+		}
 		return commit(writethrough.OperationPut, func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
-			return t.streamOut(ctx, destination, source, conditions)
+			return t.streamOut(ctx, destination, source, digest, conditions)
 		})
 	}
 	return t.copyInParts(ctx, destination, source, func(upload object.Upload, parts []object.Part) (object.ETag, error) {
@@ -107,8 +118,27 @@ func (t *Trash) copyOut(
 	})
 }
 
+// computeMD5 reads the copy name, whose ETag need not be its digest. A bucket with Object Lock refuses a PUT without one.
+func (t *Trash) computeMD5(ctx context.Context, name object.Path) ([]byte, error) {
+	if err := t.waitForRateLimit(ctx, name); err != nil {
+		return nil, err
+	}
+	result, err := t.config.Store.Get(ctx, name, object.GetOptions{})
+	if err != nil {
+		return nil, err
+	}
+	defer result.Body.Close()
+	digest := md5.New()
+	if _, err := io.Copy(digest, result.Body); err != nil {
+		return nil, object.ErrUnavailable.Withf("read the copy in the trash: %v", err)
+	}
+	return digest.Sum(nil), nil
+}
+
 // streamOut reads source, and writes it with one PUT.
-func (t *Trash) streamOut(ctx context.Context, destination object.Path, source sourceVersion, conditions object.WriteConditions) (object.ETag, error) {
+func (t *Trash) streamOut(
+	ctx context.Context, destination object.Path, source sourceVersion, digest []byte, conditions object.WriteConditions,
+) (object.ETag, error) {
 	if err := t.waitForRateLimit(ctx, source.path); err != nil {
 		return object.ETag{}, err
 	}
@@ -119,5 +149,5 @@ func (t *Trash) streamOut(ctx context.Context, destination object.Path, source s
 	defer result.Body.Close()
 	options := source.getUploadOptions()
 	options.Conditions = conditions
-	return t.config.Store.Put(ctx, destination, object.Body{Reader: result.Body, Size: result.Length}, options)
+	return t.config.Store.Put(ctx, destination, object.Body{Reader: result.Body, Size: result.Length, MD5: digest}, options)
 }

@@ -38,9 +38,9 @@ type copyKey struct {
 // copyTask is a copy that is in progress or has ended.
 type copyTask struct {
 	writethrough.RetainRequest
-	name     object.Path
-	isHashed bool
-	done     chan struct{}
+	location, name object.Path
+	isHashed       bool
+	done           chan struct{}
 	// err and endedAt are valid once done is closed.
 	err     error
 	endedAt clock.Time
@@ -90,7 +90,7 @@ func (t *Trash) findOrStartCopy(ctx context.Context, request writethrough.Retain
 	if latest != nil && t.canReuse(ctx, latest) {
 		return latest, nil
 	}
-	location := t.listLocations(request.Path.Bucket())[0]
+	location := t.getLocation(request.Path.Bucket())
 	if err := t.checkRegion(ctx, request.Path.Bucket(), location); err != nil {
 		return nil, err
 	}
@@ -98,9 +98,9 @@ func (t *Trash) findOrStartCopy(ctx context.Context, request writethrough.Retain
 	if err := t.waitForRateLimit(ctx, location); err != nil {
 		return nil, err
 	}
-	id := copyID{getStoreTime(request.Version.Date).Add(t.config.Retention).Unix(), request.Reason, newNonce(), false}
-	directory, isHashed := getShard(location, native.GetTrashShard(request.Path)).getDirectory(request.Path)
-	task := &copyTask{RetainRequest: request, name: directory + object.Path(id.String()), isHashed: isHashed, done: make(chan struct{})}
+	if err := t.recordLocation(ctx, request.Path.Bucket()); err != nil {
+		return nil, err
+	}
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -110,6 +110,10 @@ func (t *Trash) findOrStartCopy(ctx context.Context, request writethrough.Retain
 	if t.ctx.Err() != nil {
 		return nil, object.ErrUnavailable.Withf("the worker is stopping")
 	}
+	storeTime := getStoreTime(request.Version.Date)
+	id := copyID{storeTime.Add(t.config.Retention).Unix(), request.Reason, t.newOrderedNonceLocked(storeTime), false}
+	directory, isHashed := getShard(location, native.GetTrashShard(request.Path)).getDirectory(request.Path)
+	task := &copyTask{RetainRequest: request, location: location, name: directory + object.Path(id.String()), isHashed: isHashed, done: make(chan struct{})}
 	t.runningCopies[key] = task
 	t.tasks.Go(func() {
 		defer close(task.done)
@@ -211,6 +215,11 @@ func (t *Trash) copyVersion(ctx context.Context, task *copyTask) error {
 // sendCopy has already waited for the rate limit once.
 func (t *Trash) sendCopy(ctx context.Context, task *copyTask) (etag object.ETag, err error) {
 	source := sourceVersion{path: task.Path, limitedName: task.name, Info: task.Version.Info}
+	if source.Attributes.GetProperties().Encryption.Algorithm == object.EncryptionS3 {
+		if source.usesDefaultEncryption, err = t.encryptsByDefault(ctx, task.location); err != nil {
+			return etag, err
+		}
+	}
 	if source.Size > t.minPartSize {
 		return t.copyInParts(ctx, task.name, source, func(upload object.Upload, parts []object.Part) (etag object.ETag, err error) {
 			err = t.sendLimited(ctx, task.name, func() (err error) {

@@ -449,7 +449,7 @@ func TestDefaultLocationIsRateLimited(t *testing.T) {
 	f.putAndDelete(testBucket+"first", "a")
 	f.putDirectly(testPath, "a")
 	f.expectError(f.delete(testPath, object.RetainDefault), object.ErrThrottled, "--trash")
-	if f.readStored(testPath) != "a" || len(f.listStoredNames(testControl)) != 1 || len(f.listStoredNames(otherBucket+"/")) != 2 {
+	if f.readStored(testPath) != "a" || len(f.listStoredNames(testControl+object.TrashDirectory+"/1/")) != 1 || len(f.listStoredNames(otherBucket+"/")) != 2 {
 		t.Errorf("the store has %q, and the locations %q and %q", f.readStored(testPath), f.listStoredNames(testControl), f.listStoredNames(otherBucket+"/"))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,11 +34,18 @@ func (t *Trash) sweepPeriodically(ctx context.Context) {
 
 // sweepOwnedShards needs no exclusion: two workers that sweep one shard delete the same objects.
 func (t *Trash) sweepOwnedShards(ctx context.Context) {
-	for _, location := range t.listAllLocations() {
-		for shardIndex := range native.TrashShardCount {
-			if !t.config.IsOwner(native.GetTrashShardKey(shardIndex)) {
-				continue
-			}
+	listLocations := sync.OnceValue(func() []object.Path {
+		locations, err := t.listLocations(ctx, "")
+		if err != nil && ctx.Err() == nil {
+			t.config.Logger.Warn("cannot read the recorded locations of the trash", "error", err)
+		}
+		return locations
+	})
+	for shardIndex := range native.TrashShardCount {
+		if !t.config.IsOwner(native.GetTrashShardKey(shardIndex)) {
+			continue
+		}
+		for _, location := range listLocations() {
 			s := getShard(location, shardIndex)
 			if err := t.sweepShard(ctx, s); err != nil && ctx.Err() == nil {
 				t.metrics.failedSweeps.Inc()

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -65,7 +66,12 @@ type trashState struct {
 	reachedBuckets sync.Map
 	// versionedBuckets has those in which the probe of a location has found versioning.
 	versionedBuckets sync.Map
-	metrics          metrics
+	// encryptingBuckets has, for each bucket that was probed, whether it encrypts an object whose write names no encryption.
+	encryptingBuckets sync.Map
+	// locationRecordTimes has the clock.Time at which this worker has last written the record of each bucket's location.
+	locationRecordTimes  sync.Map
+	locationRecordWrites singleflight.Group
+	metrics              metrics
 	// These are constant, except in tests. An object above minPartSize is copied in parts.
 	maxWait     time.Duration
 	minPartSize int64
@@ -82,6 +88,8 @@ type trashState struct {
 	endedCopies   *recentmap.Map[copyKey, *copyTask]
 	// unansweredCopies has, by path, until when the store can still apply a request of a copy. The key "" stands for all paths.
 	unansweredCopies map[object.Path]clock.Time
+	// nonceTimes has the time of the latest nonce in each recent second. A copy starts within defaultMaxWait of its HEAD.
+	nonceTimes [64]time.Time
 }
 
 // New returns a Trash. It sends no request before Start or Retain.
@@ -107,8 +115,11 @@ func (t *Trash) forCaller(caller object.Caller) *Trash {
 // Start checks the locations and expires copies in the background, until Close.
 func (t *Trash) Start() {
 	t.tasks.Go(func() {
-		for _, location := range t.listAllLocations() {
+		for _, location := range t.listConfiguredLocations() {
 			t.checkLocation(t.ctx, location)
+		}
+		for bucket := range t.config.Locations { // They can hold the copies of a release that has recorded none.
+			_ = t.recordLocation(t.ctx, bucket) // The first copy repeats it.
 		}
 		t.sweepPeriodically(t.ctx)
 	})
@@ -127,12 +138,12 @@ func (t *Trash) Covers(path object.Path) bool {
 	return !slices.ContainsFunc(t.config.ExcludedPrefixes, path.HasPrefix) && !slices.Contains(t.config.ExcludedPaths, path)
 }
 
-// listLocations returns the location of new copies of bucket, and then the default if that differs: it can hold earlier ones.
-func (t *Trash) listLocations(bucket string) []object.Path {
-	return slices.Compact([]object.Path{cmp.Or(t.config.Locations[bucket], t.config.Control), t.config.Control})
+// getLocation returns the location of this worker's new copies of bucket.
+func (t *Trash) getLocation(bucket string) object.Path {
+	return cmp.Or(t.config.Locations[bucket], t.config.Control)
 }
 
-func (t *Trash) listAllLocations() []object.Path {
+func (t *Trash) listConfiguredLocations() []object.Path {
 	locations := append(slices.Collect(maps.Values(t.config.Locations)), t.config.Control)
 	slices.Sort(locations)
 	return slices.Compact(locations)

@@ -10,13 +10,12 @@ import (
 	"github.com/loxbridge/ringcache/client"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/worker/prefixpolicy"
 	"github.com/loxbridge/ringcache/internal/worker/preload"
 )
 
-func TestKnownIssueRestoreAfterFailedRestoreSelectsReplacedVersion(t *testing.T) {
+func TestRestoreAfterFailedRestoreNeedsAnID(t *testing.T) {
 	f := newFixture(t, startCluster(t, 1))
 	f.store.Put("model", "direct write")
 	f.native.Put("model", "overwrite")
@@ -27,13 +26,15 @@ func TestKnownIssueRestoreAfterFailedRestoreSelectsReplacedVersion(t *testing.T)
 		t.Fatal("the restore succeeded, expected the store's 503")
 	}
 	fault.Remove()
-	_, restoreErr := c.RestoreFromTrash(f.ctx, path, options)
-	_, content, err := f.store.TryGet("model", object.GetOptions{})
+	_, err := c.RestoreFromTrash(f.ctx, path, options)
+	f.native.ExpectError("the repetition", err, object.ErrInvalidArgument)
+	options.ID = clustertest.ListTrash(t, f.cluster, path)[0].ID
+	_, err = c.RestoreFromTrash(f.ctx, path, options)
 	f.check(err)
-	knownissue.Check(t, restoreErr != nil || content == "direct write", "the repetition of a failed restore writes the same copy, or fails")
+	f.store.ExpectContent("model", "direct write")
 }
 
-func TestKnownIssuePurgeMissesTrashLocationOfOtherWorkers(t *testing.T) {
+func TestPurgeCoversTrashLocationOfOtherWorkers(t *testing.T) {
 	const objectCount = 64
 	f := newFixture(t, startCluster(t, 2))
 	location := f.store.Path("copies/")
@@ -48,11 +49,16 @@ func TestKnownIssuePurgeMissesTrashLocationOfOtherWorkers(t *testing.T) {
 		f.store.Put(key, "personal data")
 		f.check(c.Delete(f.ctx, f.store.Path(key)))
 	}
-	purgedCount, _, err := c.PurgeTrash(f.ctx, f.store.Path("users/"))
-	knownissue.Check(t, err != nil || purgedCount == objectCount, "a purge during a rolling change of --trash deletes every copy, or fails")
+	for index := range objectCount {
+		_, err := c.RestoreFromTrash(f.ctx, f.store.Path(fmt.Sprint("users/", index)), client.RestoreOptions{})
+		f.check(err)
+	}
+	if purgedCount, _, err := c.PurgeTrash(f.ctx, f.store.Path("users/")); err != nil || purgedCount != objectCount {
+		t.Errorf("the purge deleted %d copies and returned %v, expected %d", purgedCount, err, objectCount)
+	}
 }
 
-func TestKnownIssueRestartWithDamagedPolicyDropsPins(t *testing.T) {
+func TestRestartWithDamagedPolicyKeepsPins(t *testing.T) {
 	const objectCount, objectSize = 32, 4096
 	f := newFixture(t, startCluster(t, 2))
 	f.addDataset("prefix=pinned/,count=%d,size=%d", objectCount, objectSize)
@@ -70,5 +76,7 @@ func TestKnownIssueRestartWithDamagedPolicyDropsPins(t *testing.T) {
 	clustertest.RunCommand(t, f.cluster, "preload", prefix)
 	var usage preload.Usage
 	f.check(json.Unmarshal([]byte(clustertest.RunCommand(t, f.cluster, "status", "--json", prefix)), &usage))
-	knownissue.Check(t, usage.PinnedBytes == objectCount*objectSize, "workers that restart while policy.json is damaged keep their pins")
+	if usage.PinnedBytes != objectCount*objectSize {
+		t.Errorf("%d bytes are pinned, expected %d", usage.PinnedBytes, objectCount*objectSize)
+	}
 }
