@@ -8,4 +8,10 @@ the job's version. If the first attempt was applied and its response lost, the r
 **Cause.** The first attempt copies the job's version to the trash as `replaced`, before its own write. `findTrashEntry` in `client/trash.go` selects the newest copy of any
 reason, which is now that one. The error does not name the ID to repeat.
 
-**State.** Open. `TestKnownIssueRestoreAfterFailedRestoreSelectsReplacedVersion` shows it, and is marked as expected to fail.
+**Fix.** Without an ID, a `replaced` copy does not replace its own path. The command fails, changes nothing and asks for the ID.
+
+Skipping `replaced` copies was rejected. The same command in the same state can be meant to undo a restore that succeeded, and would then silently write an older copy.
+
+**Test.** `TestRestoreAfterFailedRestoreNeedsAnID` was a known issue.
+
+**Cost.** Undoing a restore now takes `--id`.
