@@ -13,7 +13,7 @@ The tester of the operator's tools needed no fault: Ctrl-C on the `rm` of 250 Mi
 whose connection has closed. For that reason a worker also remembers, for the 15 minutes in which a store can apply it, each request of a copy whose outcome is unknown.
 If a copy has not ended in 20 s, or has such a request, the purge deletes the other copies and fails.
 
-**Tests.** `TestPurgeWaitsForRunningCopy` and `TestPurgeFailsWhileTheStoreCanApplyACopy` each fail with their check removed.
+**Tests.** `TestPurgeWaitsForRunningCopy` and `TestPurgeFailsWhileTheStoreCanApplyACopy` each fail with their check removed. The script with Ctrl-C holds. The one that keeps the copy held expects the purge to succeed, and now gets that error.
 
 **Cost.** By counting: one call to each member. After a copy has lost its response or got a 500, a purge of its path fails for 15 minutes.
 

@@ -12,6 +12,6 @@ reason, which is now that one. The error does not name the ID to repeat.
 
 Skipping `replaced` copies was rejected. The same command in the same state can be meant to undo a restore that succeeded, and would then silently write an older copy.
 
-**Test.** `TestRestoreAfterFailedRestoreNeedsAnID` was a known issue.
+**Test.** `TestRestoreAfterFailedRestoreNeedsAnID` was a known issue. The tester's script expects the repetition to succeed, and now gets that error.
 
 **Cost.** Undoing a restore now takes `--id`.
