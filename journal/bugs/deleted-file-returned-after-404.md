@@ -27,7 +27,7 @@ hardly ever undo each other within one LIST. The reviewer measured that either c
 
 **Tests.** `TestScriptNoListUndoesAResponseThatAReplicaConfirms`, `TestScriptNoResponseUndoesAComparedFirstListing`, six mutations of R17, and the
 `HeldList` cases of `TestNoPathGoesBackAfterARevelation` on real processes. Seeds also fail without four of the six. Only the scripts catch those for a
-dirty name and a dirty common prefix, as far as 1,000 seeds show. The tester's script returns 0 of 10 files, against 10 of 10.
+dirty name and a dirty common prefix, as far as 1,000 seeds show. With all the rules, 100,000 seeds pass. The tester's script returns 0 of 10 files, against 10 of 10.
 
 **Cost.** A strict or first lookup under a view takes one round trip to the view servers, and waits for a takeover if one of them is paused. On three workers and two busy
 cores, with a store latency of about 20 ms, three alternating runs gave these medians:
