@@ -29,7 +29,28 @@ func (m *Mover) copyIfAbsent(ctx context.Context, pair Pair, options client.Copy
 		options.Retention = object.RetainReplaced
 		return m.Client.CopyIf(ctx, pair.Destination, pair.Source, options)
 	}
+	if errors.Is(err, object.ErrInternal) {
+		if repeated, ok := m.replaceEqualCopy(ctx, pair, options); ok {
+			return repeated, nil
+		}
+	}
 	return version, err
+}
+
+// replaceEqualCopy follows a copy of unknown outcome. A destination with the source's ETag can also be another client's write
+// with other tags, so it is copied again, which loses no bytes.
+func (m *Mover) replaceEqualCopy(ctx context.Context, pair Pair, options client.CopyOptions) (_ client.Version, ok bool) {
+	var current object.Fingerprint
+	err := m.runIdempotent(ctx, func(ctx context.Context) (err error) {
+		current, err = statCurrentVersion(ctx, m.Client, pair.Destination)
+		return err
+	})
+	if err != nil || current.ETag != options.SourceETag || m.checkClaim(ctx) != nil {
+		return client.Version{}, false
+	}
+	options.ReplacedETag = current.ETag
+	version, err := m.Client.CopyIf(ctx, pair.Destination, pair.Source, options)
+	return version, err == nil
 }
 
 // RemoveCopies undoes a Move with CheckClaim that has failed before its last copy, so that it can be repeated. It leaves the

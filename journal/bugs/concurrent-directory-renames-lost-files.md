@@ -35,5 +35,8 @@ operations with both of their orders in a local directory. It had 40 seeds of re
 | Letting a repetition accept its own copies | Two attempts with equal output would both succeed, and `mv` would move into the leftover directory. |
 | Removing the copies after every failure | If a source has vanished or a destination has appeared, the other client can be `ringcache mv` of the same tree, which relies on an equal copy. That case gives `EBUSY`, and the copies stay. |
 
+**A mistake.** With its own condition, a copy whose response is lost stays unknown to the worker, since another client's equal write looks the same. So the first version failed
+with `EIO` after one lost response (`lost-copy-response`). The claim already excludes other renames, so a destination with the source's ETag is now copied again without the condition.
+
 **Limits.** Claims cover one cluster and exact names. A mount that crashes leaves its copies, and so does a copy of unknown outcome that is applied later or gets another ETag than its source.
 A mount that is paused for over 10 s between its check of the claim and one request can still send that request.

@@ -32,6 +32,7 @@ func TestRenamesOfTwoMounts(t *testing.T) {
 	f.runInDirectory("one-source", testRenamesOfOneDirectory)
 	f.runInDirectory("one-file", testRenamesOfOneFile)
 	f.runInDirectory("lost-delete-response", testOwnDeleteIsNoOtherRename)
+	f.runInDirectory("lost-copy-response", testRenameSurvivesLostCopyResponse)
 	f.runInDirectory("direct-write", testDirectWriteOfDestination)
 	f.runInDirectory("failed-copy", testRenameAfterFailedCopy)
 	f.runInDirectory("failed-claim", testRenameSurvivesFailedClaimRequest)
@@ -124,6 +125,14 @@ func testOwnDeleteIsNoOtherRename(f fixture) {
 	f.addFault(emulator.FaultLoseResponse, 1, "DeleteObject")
 	f.check(syscall.Rename(f.getPath("a"), f.getPath("b")))
 	f.checkNames("", "b")
+}
+
+func testRenameSurvivesLostCopyResponse(f fixture) {
+	f.put("tmp/a", []byte("x"))
+	f.addFault(emulator.FaultLoseResponse, 1, "CopyObject")
+	f.check(syscall.Rename(f.getPath("tmp"), f.getPath("out")))
+	f.checkContent("out/a", "x")
+	f.checkAbsent("tmp")
 }
 
 func testDirectWriteOfDestination(f fixture) {
