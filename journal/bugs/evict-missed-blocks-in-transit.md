@@ -33,3 +33,6 @@ Each insertion takes one more lock twice. The selection is not cached while the 
 
 **Not covered.** The memory tier keeps the bytes until it reuses them. By reading, a client that still reads a deleted version through an open file can have another zone copy
 a block from a fetch that began before the erasure.
+
+**A wrong test.** The test of the fetch first left its object in the store, and failed in 2 of 20 runs on busy cores: the held GET timed out, and its repetition after the `evict` was rightly cached.
+It now deletes the object first.

@@ -1,6 +1,7 @@
 package preload_test
 
 import (
+	"errors"
 	"io"
 	"testing"
 
@@ -30,10 +31,14 @@ func TestFetchInProgressStoresNoErasedBlock(t *testing.T) {
 		return io.ReadAll(result.Body)
 	})
 	hold.Wait(1)
+	clustertest.RequireNoError(t, direct.Delete(t.Context(), "sample/erased/fetched", object.MutationOptions{}))
 	clustertest.RunCommand(t, cluster, "evict", "s3://sample/erased/")
 	hold.Remove()
-	if content, err := waitForRead(); err != nil || string(content) != "content" {
-		t.Fatalf("the read returned %q and %v, expected its content", content, err)
+	// A GET that is held beyond its timeout is repeated, and then finds the object deleted.
+	if content, err := waitForRead(); string(content) != "content" && !errors.Is(err, object.ErrNotFound) {
+		t.Fatalf("the read returned %q and %v, expected its content or ErrNotFound", content, err)
+	} else if err != nil {
+		t.Log("the GET was repeated after the delete")
 	}
 	clustertest.RequireContains(t, clustertest.RunCommand(t, cluster, "status", "s3://sample/erased/"), ": 0 objects")
 	clustertest.RunCommand(t, cluster, "preload", "s3://sample/erased/0", "s3://sample/kept/", "-r")
