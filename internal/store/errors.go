@@ -91,7 +91,7 @@ func describeResponse(response *http.Response, apiError smithy.APIError) string 
 }
 
 // convertError maps an SDK error to the store's definite answer to the request. It returns object.ErrInternal if there is
-// none: after a transport error, a malformed response, or a server error other than throttling.
+// none: after a transport error, a malformed response, an unregistered status, or a server error other than throttling.
 func convertError(err error) *object.Error {
 	if typed, ok := errors.AsType[*object.Error](err); ok {
 		return typed
@@ -137,7 +137,8 @@ func convertError(err error) *object.Error {
 		return object.ErrAccessDenied.Withf("%s", cause)
 	case status == http.StatusNotImplemented:
 		return object.ErrNotImplemented.Withf("store: %s", apiError.ErrorMessage())
-	case status < 300 || status >= 500:
+	case status < 300 || status >= 500, http.StatusText(status) == "":
+		// A status that HTTP does not define proves nothing. MinIO answers 499 when it stops, even to a write that it has applied.
 		return object.ErrInternal.Withf("%s", cause)
 	case isHead:
 		return &object.Error{Code: code, Status: status, Message: cause}

@@ -46,13 +46,17 @@ var keyAliases = []keyAlias{
 type keyLimits struct {
 	aliases               []keyAlias
 	hidesKeysUnderObjects bool
+	// hasFilesWithoutETag is the result of detectFilesWithoutETag.
+	hasFilesWithoutETag bool
 }
 
-// enableKeyChecks probes the store for aliases.
+// enableKeyChecks probes the store for aliases and for files without an ETag.
 func (c *Client) enableKeyChecks(ctx context.Context, controlPrefix object.Path, hidesKeysUnderObjects bool) error {
 	limits := &keyLimits{hidesKeysUnderObjects: hidesKeysUnderObjects}
 	err := runCheck(ctx, c, controlPrefix, func(p *prober) (err error) {
-		limits.aliases, err = p.findAliases()
+		if limits.aliases, err = p.findAliases(); err == nil {
+			limits.hasFilesWithoutETag, err = c.detectFilesWithoutETag(p)
+		}
 		return err
 	})
 	if err != nil {

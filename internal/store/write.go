@@ -72,12 +72,20 @@ func (c *Client) formatConditions(conditions object.WriteConditions) object.Writ
 	return conditions
 }
 
+// rejectUnsafeWrite makes the checks of a write of path that the store omits.
+func (c *Client) rejectUnsafeWrite(ctx context.Context, path object.Path, conditions object.WriteConditions) error {
+	if err := c.rejectFileWithoutETag(ctx, path, conditions); err != nil {
+		return err
+	}
+	return c.rejectHidingWrite(ctx, path, conditions)
+}
+
 // Put implements object.Writer.
 func (c *Client) Put(ctx context.Context, path object.Path, body object.Body, options object.PutOptions) (object.ETag, error) {
 	if _, err := c.resolveProperties(ctx, path, &options); err != nil {
 		return object.ETag{}, err
 	}
-	if err := c.rejectHidingWrite(ctx, path, options.Conditions); err != nil {
+	if err := c.rejectUnsafeWrite(ctx, path, options.Conditions); err != nil {
 		return object.ETag{}, err
 	}
 	request := newRequest(http.MethodPut, c.formatConditions(options.Conditions))
@@ -119,7 +127,7 @@ func (c *Client) Copy(
 	if err := cmp.Or(c.validatePath(source.Path), c.resolveCopyProperties(ctx, path, &options)); err != nil {
 		return version, err
 	}
-	if err := c.rejectHidingWrite(ctx, path, options.Conditions); err != nil {
+	if err := c.rejectUnsafeWrite(ctx, path, options.Conditions); err != nil {
 		return version, err
 	}
 	conditions := source.Conditions
@@ -228,7 +236,7 @@ func (c *Client) CompleteUpload(
 	if err := c.validateUpload(upload); err != nil {
 		return etag, err
 	}
-	if err := c.rejectHidingWrite(ctx, upload.Path, options.Conditions); err != nil {
+	if err := c.rejectUnsafeWrite(ctx, upload.Path, options.Conditions); err != nil {
 		return etag, err
 	}
 	completed := make([]types.CompletedPart, len(parts))

@@ -10,13 +10,12 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
 // versitygw keeps ETags in extended attributes, so a file that is restored without them has none.
-func TestKnownIssueWriteDestroysFileWithoutETag(t *testing.T) {
+func TestWriteKeepsFileWithoutETag(t *testing.T) {
 	t.Parallel()
 	address, storeDirectory := clustertest.ReserveAddress(t), t.TempDir()
 	external := &localcluster.ExternalStore{Endpoint: "http://" + address, AccessKeyID: "test-access-key", Secret: rand.Text()}
@@ -39,9 +38,13 @@ func TestKnownIssueWriteDestroysFileWithoutETag(t *testing.T) {
 	cache := storetest.Session{
 		T: t, Backend: storetest.Dial(t, cluster.Workers[0].S3Endpoint, cluster.AccessKeyID, cluster.Secret), Bucket: localcluster.DefaultBucket, Name: "worker",
 	}
-	_, _ = cache.TryPut("file", "new", object.WriteConditions{}) // It may fail, if it leaves the file unchanged.
-	stored, err := os.ReadFile(fileName)
-	clustertest.RequireNoError(t, err)
-	isKept := string(stored) == original || len(clustertest.ListTrash(t, cluster, cache.Path("file"))) > 0
-	knownissue.Check(t, isKept, "an overwrite of a file without an ETag fails, or copies it to the trash")
+	for _, conditions := range []object.WriteConditions{{}, {IfNoneMatch: "*"}} {
+		_, putErr := cache.TryPut("file", "new", conditions)
+		stored, err := os.ReadFile(fileName)
+		clustertest.RequireNoError(t, err)
+		if putErr == nil || string(stored) != original {
+			t.Fatalf("a PUT with %+v returned %v and left %q, expected an error and %q", conditions, putErr, stored, original)
+		}
+	}
+	cache.Put("absent", "new")
 }

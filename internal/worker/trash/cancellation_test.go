@@ -8,11 +8,10 @@ import (
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 // MinIO cancels its requests when it stops, and then answers 499 even if it has applied the write.
-func TestKnownIssueCanceledStoreRequestCountsAsNotApplied(t *testing.T) {
+func TestCanceledStoreRequestHasAnUnknownOutcome(t *testing.T) {
 	const statusClientClosedRequest = 499
 	f := newFixtureWithProxy(t, func(response http.ResponseWriter, request *http.Request, next http.Handler) {
 		if request.Method != http.MethodPut {
@@ -27,5 +26,7 @@ func TestKnownIssueCanceledStoreRequestCountsAsNotApplied(t *testing.T) {
 	if stored := f.readStored(testPath); stored != "content" {
 		t.Fatalf("the store has %q, expected the write", stored)
 	}
-	knownissue.Check(t, err == nil || errors.Is(err, object.ErrInternal), "a write that the store has applied succeeds, or has an unknown outcome")
+	if err != nil && !errors.Is(err, object.ErrInternal) {
+		t.Errorf("the applied write returned %v, expected nil or ErrInternal", err)
+	}
 }
