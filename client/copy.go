@@ -22,7 +22,8 @@ type CopyOptions struct {
 	// SourceETag makes the copy fail with ErrPreconditionFailed unless the store's source has this ETag.
 	SourceETag ETag
 	// ReplacedETag is the ETag that the destination had before. A copy that gets the same one is repeated with another
-	// part layout, so that a pending DeleteIf of the replaced version does not remove the copy.
+	// part layout, so that a pending DeleteIf of the replaced version does not remove the copy. If that repetition fails, the
+	// error is ErrInternal.
 	ReplacedETag ETag
 	// IfAbsent makes the copy fail with ErrPreconditionFailed if the destination exists, or with ErrNotImplemented if the
 	// store has no such condition. It excludes ReplacedETag.
@@ -95,7 +96,7 @@ func (c *Client) copyWhole(ctx context.Context, destination, source Path, option
 	return version, err
 }
 
-func (c *Client) copyVersion(ctx context.Context, destination, source Path, options CopyOptions) (Version, error) {
+func (c *Client) copyVersion(ctx context.Context, destination, source Path, options CopyOptions) (_ Version, err error) {
 	// The store refuses a source above its size limit with status 400. Asking for the size first would cost a round trip.
 	version, copyErr := c.copyWhole(ctx, destination, source, options)
 	isFinished := copyErr == nil && version.ETag != options.ReplacedETag
@@ -103,6 +104,12 @@ func (c *Client) copyVersion(ctx context.Context, destination, source Path, opti
 	if isFinished || hasFailed {
 		return version, copyErr
 	}
+	isApplied := copyErr == nil
+	defer func() {
+		if err != nil && isApplied { // Every other error would promise an unchanged destination.
+			err = object.ErrInternal.Withf("s3://%s was written, but the copy that gives it a new ETag failed: %v", destination, err)
+		}
+	}()
 	if err := c.Sync(ctx, source); err != nil {
 		return Version{}, err
 	}
@@ -124,6 +131,7 @@ func (c *Client) copyVersion(ctx context.Context, destination, source Path, opti
 	for conflictCount := 1; ; conflictCount++ {
 		copied, err := c.copyParts(ctx, destination, source, info.Fingerprint, partSize, putOptions)
 		if err == nil && copied.ETag == options.ReplacedETag {
+			isApplied = true
 			copied, err = c.copyInOtherLayout(ctx, destination, source, info.Fingerprint, partSize, putOptions)
 		}
 		if copyErr != nil || !errors.Is(err, object.ErrConflict) || conflictCount == maxConflictCount {

@@ -58,3 +58,30 @@ func TestMultipartCopyInheritsFromItsSource(t *testing.T) {
 		}
 	}
 }
+
+// failingUploadService applies a whole copy, which keeps the ETag, and fails each multipart upload with uploadErr.
+type failingUploadService struct {
+	largeObjectService
+	uploadErr error
+}
+
+func (failingUploadService) Copy(context.Context, object.Path, object.CopySource, object.CopyOptions) (object.Fingerprint, error) {
+	return object.Fingerprint{ETag: largeETag}, nil
+}
+
+func (s failingUploadService) CreateUpload(context.Context, object.Path, object.PutOptions) (string, error) {
+	return "", s.uploadErr
+}
+
+func TestFailureAfterAnAppliedCopyHasAnUnknownOutcome(t *testing.T) {
+	for _, uploadErr := range []error{object.ErrAccessDenied, object.ErrSourceChanged, object.ErrNotFound} {
+		cache := dialWrappedService(t, func(worker native.Service) native.Service {
+			return failingUploadService{largeObjectService{Service: worker}, uploadErr}
+		})
+		_, err := cache.CopyIf(t.Context(), "test/copy", "test/source", client.CopyOptions{ReplacedETag: largeETag})
+		cache.Close()
+		if !errors.Is(err, client.ErrInternal) || errors.Is(err, uploadErr) {
+			t.Errorf("after %v, CopyIf returned %v, expected only ErrInternal", uploadErr, err)
+		}
+	}
+}

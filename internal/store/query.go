@@ -210,6 +210,18 @@ func (c *Client) queryAttributes(ctx context.Context, query *object.StoreQuery) 
 	if lastModified, err := http.ParseTime(header.Get("Last-Modified")); err == nil {
 		answer.Info.LastModified = lastModified.Unix()
 	}
-	answer.VersionID, err = checkVersionID(query, header)
+	if answer.VersionID, err = checkVersionID(query, header); err != nil && header.Get(object.HeaderVersionID) == "" {
+		answer.VersionID, err = query.VersionID, c.confirmVersion(ctx, query, answer.Info.Fingerprint)
+	}
 	return answer, err
+}
+
+// confirmVersion fails unless a HEAD of query.VersionID has the ETag and Last-Modified of found. MinIO does not name the
+// version in its answer to GetObjectAttributes while the bucket's versioning is suspended.
+func (c *Client) confirmVersion(ctx context.Context, query *object.StoreQuery, found object.Fingerprint) error {
+	head, err := c.queryHead(ctx, &object.StoreQuery{Kind: object.QueryHead, Path: query.Path, VersionID: query.VersionID})
+	if err == nil && (head.Info.ETag != found.ETag || head.Info.LastModified != found.LastModified) {
+		return object.ErrNotImplemented.Withf("the store answered GetObjectAttributes of versionId %q with another version", query.VersionID)
+	}
+	return err
 }

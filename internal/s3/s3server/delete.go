@@ -61,23 +61,23 @@ func (c *call) deleteObjects(bucketRoot object.Path) error {
 	})
 }
 
-// findFailedKey returns the index of the guard's first refusal, or else of the first result with a status of 500 or more,
-// or -1. s3fs and s3cmd ignore the errors of single keys, so they would miss a failure that the store itself does not have.
-//
-// The guard can admit a repeated delete, so its refusal must not become another key's error, which SDKs retry.
-func findFailedKey(results []error) (index int, isRefusal bool) {
-	if index = slices.IndexFunc(results, func(err error) bool { return errors.Is(err, readguard.ErrObjectChanged) }); index >= 0 {
-		return index, true
+// findFailedKey returns the index of a result that fails the whole request, or -1. s3fs and s3cmd ignore the errors of single
+// keys, so they would miss a failure that the store itself does not have. It prefers an error that SDKs do not retry.
+func findFailedKey(results []error) int {
+	if index := slices.IndexFunc(results, func(err error) bool {
+		return errors.Is(err, readguard.ErrObjectChanged) || errors.Is(err, object.ErrTrashCopyFailed)
+	}); index >= 0 {
+		return index
 	}
 	return slices.IndexFunc(results, func(err error) bool {
 		return err != nil && object.ToError(err).Status >= http.StatusInternalServerError
-	}), false
+	})
 }
 
 // findRequestError returns an error for the whole request, unless status 200 is out: s5cmd would take an error document
 // for a result without errors.
 func (c *call) findRequestError(request *s3api.DeleteRequest, results []error, outcome string) error {
-	index, _ := findFailedKey(results)
+	index := findFailedKey(results)
 	if index < 0 || c.hasSentWhitespace {
 		return nil
 	}
@@ -139,7 +139,7 @@ func (c *call) sendDeleteResult(request *s3api.DeleteRequest, results []error) {
 			return
 		}
 	}
-	if index, isRefusal := findFailedKey(results); index < 0 || isRefusal {
+	if findFailedKey(results) < 0 {
 		c.endDocument("DeleteResult")
 		return
 	}

@@ -40,7 +40,10 @@ func TestFailureOfTheCacheFailsDeleteObjects(t *testing.T) {
 		{nil, object.ErrInternal, true, []string{"error: unexpected EOF"}},
 		{nil, object.ErrAccessDenied, true, []string{"<Code>AccessDenied<", "error: <nil>"}},
 		{object.ErrUnavailable, readguard.ErrObjectChanged, false, []string{"status 412"}},
-		{object.ErrUnavailable, readguard.ErrObjectChanged, true, []string{"<DeleteResult", "<Code>ObjectChanged<", "error: <nil>"}},
+		{object.ErrUnavailable, readguard.ErrObjectChanged, true, []string{"<DeleteResult", "<Code>ObjectChanged<", "error: unexpected EOF"}},
+		{nil, readguard.ErrObjectChanged, true, []string{"<Key>b</Key><Code>ObjectChanged<", "</DeleteResult>; error: unexpected EOF"}},
+		{nil, object.ErrTrashCopyFailed, false, []string{"status 403", "TrashCopyFailed"}},
+		{nil, object.ErrTrashCopyFailed, true, []string{"<Key>b</Key><Code>TrashCopyFailed<", "</DeleteResult>; error: unexpected EOF"}},
 		{object.ErrAccessDenied, object.ErrPreconditionFailed, false, []string{"<DeleteResult", "<Code>AccessDenied<", "<Code>PreconditionFailed<"}},
 	} {
 		backend := failingDeleteBackend{errorsByKey: map[string]error{"a": test.first, "b": test.second}, confirmsClient: test.confirmsClient}
