@@ -137,6 +137,14 @@ func (t *provisionalTable) findAttributes(key provisionalKey) *provisionalAttrib
 	return nil
 }
 
+// HasOtherAttributes implements rebalance.DataPath.
+func (s *Service) HasOtherAttributes(path object.Path, info object.Info) bool {
+	s.provisional.mutex.RLock()
+	defer s.provisional.mutex.RUnlock()
+	record := s.provisional.findLocked(provisionalKey{path, info.Fingerprint})
+	return record != nil && (record.isAmbiguous || record.attributes.WithoutMutableEncryption() != info.Attributes)
+}
+
 // findProvisionalAttributes renews attributes that are about to expire in the background, so that no request waits.
 // It returns only those that had arrived by receivedBy, and none of an archived class. Otherwise it returns nil.
 func (s *Service) findProvisionalAttributes(

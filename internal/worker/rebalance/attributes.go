@@ -35,6 +35,8 @@ type DataPath interface {
 	GetSyncEndTime(path object.Path) clock.Time
 	// HasFinalAttributes reports whether this worker has final attributes of version that it may serve.
 	HasFinalAttributes(path object.Path, version object.Fingerprint) bool
+	// HasOtherAttributes reports whether the store has given this worker other provisional attributes than those of info.
+	HasOtherAttributes(path object.Path, info object.Info) bool
 }
 
 // Connect makes final attributes move with the blocks. It precedes Register.
@@ -89,6 +91,7 @@ func (s *Service) importBlock(moved *movedBlock, askedAt clock.Time, isHot bool)
 		if cached, _ := s.Cache.Peek(moved.Key); moved.Index == blockcache.AttributesIndex || cached == moved.Info.Fingerprint {
 			return
 		}
+	case s.dataPath.HasOtherAttributes(moved.Path, moved.Info): // A client can have seen those, and they can be newer.
 	case s.owner.CanImportAttributes(moved.Path, *moved.Handover, askedAt, s.dataPath.GetSyncEndTime(moved.Path)):
 		moved.RequestedAt = askedAt // So a sync that starts after the check ends them too.
 	}
