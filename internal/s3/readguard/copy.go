@@ -42,7 +42,7 @@ func (g *Guard) checkCopy(ctx context.Context, request *Request, served *record,
 	}
 	current := &state.current
 	hasBytes, hasAttributes := served.HasBytes(request.Path, &current.Info), served.HasAttributes(&current.Info)
-	if !hasBytes && request.listed.RequestedAt > served.ServedAt && request.listed.HasBytes(request.Path, &current.Info) {
+	if !hasBytes && request.listed.RequestedAt > served.ServedAt && request.listed.VersionHash == object.HashVersion(request.Path, current.ETag) {
 		g.recordCopy(request) // The client has started over with a listing.
 		return nil
 	}
@@ -117,7 +117,7 @@ func (g *Guard) AdmitPartCopy(ctx context.Context, request *Request, part *PartC
 		}
 		return g.admitMutation(ctx, request, conditionalPartCopy, &state)
 	}
-	request.listed = g.listings.get(request.ClientHash, request.Path).toRecord()
+	request.listed = g.listings.get(request.ClientHash, request.Path)
 	if part.Source.Range.IsSet && state.current.Exists() {
 		if err := g.checkListedSize(ctx, request, part.Source.Range, &state.current.Fingerprint); err != nil {
 			return err

@@ -6,6 +6,9 @@
 // served to each client, and refuses a request that builds on an outdated one. Serving the rest of the old version is no
 // option: no path may go back to an older version.
 //
+// A read that starts with a HEAD or a listing is refused after any write, although the store itself would mix the versions.
+// Other ranges can be independent of each other, so they are refused only if the cache can have caused the mix.
+//
 // The owner of the path keeps a second record, for a client whose next request reaches another endpoint, or one that has
 // restarted or evicted its record. Package readhistory has the rules for deletes.
 package readguard
@@ -101,8 +104,8 @@ type Request struct {
 	isNew      bool
 	// refusesUnread is set only for a delete at the path's owner, because no other record sees the reads of all endpoints.
 	refusesUnread bool
-	// listed is set only for a part copy.
-	listed readhistory.Record
+	// listed is set only for a part copy, and for a range at its endpoint.
+	listed listedVersion
 	// copiedHash is set only for a copy. It is the store's version of the path just before.
 	copiedHash uint64
 }
@@ -136,6 +139,7 @@ func (g *Guard) Admit(ctx context.Context, request *Request, response *Response)
 		return nil
 	}
 	if response.Kind == Ranged {
+		request.listed = g.listings.get(request.ClientHash, request.Path)
 		if err := g.checkListedSize(ctx, request, response.Range, &response.Version); err != nil {
 			return err
 		}
@@ -157,7 +161,7 @@ func (g *Guard) admit(ctx context.Context, request *Request, response *Response)
 		return served, isAdmitted
 	}
 	cause := directWrite
-	if readhistory.WasReplaced(ctx, g.cluster, request.Path, &served.Record, response.Version.ETag) {
+	if !served.isBound && readhistory.WasReplaced(ctx, g.cluster, request.Path, &served.Record, response.Version.ETag) {
 		cause = writeThrough
 	}
 	return g.tryAdmit(request, response, versionHash, cause)
@@ -180,8 +184,12 @@ func (g *Guard) tryAdmit(
 	s, key := g.table.lockSet(request)
 	defer s.mutex.Unlock()
 	key, r := s.findForConnection(key, request)
+	followsListing := response.Kind == Ranged && r.precedes(&request.listed)
 	if r.VersionHash != versionHash {
-		if cause != writeThrough && r.wouldMix(response, versionHash, now) {
+		isRelisted := followsListing && request.listed.VersionHash != r.VersionHash
+		hasStartedOver := isRelisted && r.refusedHash == versionHash && request.listed.ServedAt > r.refusedAt
+		r.isBound = r.isBound && !isRelisted
+		if cause != writeThrough && !hasStartedOver && r.wouldMix(response, versionHash, now) {
 			if cause == directWrite {
 				r.recordRefusal(versionHash, now)
 				s.store(key, &r)
@@ -189,7 +197,8 @@ func (g *Guard) tryAdmit(
 			return r, false
 		}
 		next := record{Record: readhistory.Record{VersionHash: versionHash}, size: response.Version.Size, splitAt: r.splitAt}
-		isUnfinished := r.holdsPart() && r.refusedHash != versionHash && mayFollowWrite(r.ServedAt, &response.Version)
+		next.isBound = r.isBound && !r.hasContent // The first range after a HEAD still belongs to that read.
+		isUnfinished := r.holdsPart() && r.refusedHash != versionHash && (r.isBound || mayFollowWrite(r.ServedAt, &response.Version))
 		if isUnfinished && readhistory.ToTime(request.ConnectedAt) > r.ServedAt {
 			// A new connection can belong to another process, so the read stays unfinished on the older ones.
 			next.splitAt, r.splitAt = r.ServedAt, 0
@@ -200,6 +209,7 @@ func (g *Guard) tryAdmit(
 	if r.splitAt != 0 && response.Kind == Head && s.find(key|olderConnectionsBit, request).refusedHash == versionHash {
 		r.splitAt = 0
 	}
+	r.isBound = r.isBound || followsListing
 	r.recordResponse(request, response)
 	s.store(key, &r)
 	return r, true

@@ -327,7 +327,7 @@ func TestReads(t *testing.T) {
 		"a finished read":                         "direct 12, head, get, discover, range 2 1",
 		"ranges from before the write":            "range 9 1, sleep 5, direct 10, discover, range 2 1",
 		"a write during the read":                 "range 9 1, direct 10, discover, range 2 1!",
-		"a write through the cache":               "head, range 9 1, through 12, range 2 1",
+		"a write through the cache":               "range 9 1, through 12, range 2 1",
 		"a write through the cache during a body": "start 0 9, through 10, sleep 3, finish, range 9 1",
 		"a longer range that ends with the file":  outdated + "range 4 6!, range 4 6!",
 		"a tail after a shorter tail":             "direct 10, range 9 1, discover, range 4 6!",
@@ -335,6 +335,36 @@ func TestReads(t *testing.T) {
 		"a copy between two ranges":               "direct 10, range 0 1, copy, discover, range 1 1!",
 		"a long pause":                            outdated + "sleep 800, range 2 1!",
 		"a pause that exceeds the retention":      outdated + "sleep 901, range 2 1",
+	})
+}
+
+func TestReadAfterAHeadOrAListingKeepsItsVersion(t *testing.T) {
+	for _, write := range []string{"through 10", "sleep 5, direct 10, discover"} {
+		for _, start := range []string{"head", "list"} {
+			changed := start + ", range 9 1, " + write + ", "
+			runScripts(t, false, map[string]string{
+				start + " and " + write:        changed + "range 2 1!, range 2 1!, " + start + ", range 2 1",
+				"a new read after a HEAD":      changed + "head, range 2 1, " + write + ", range 3 1!",
+				"a new read after a listing":   changed + "list, range 2 1, " + write + ", range 3 1!",
+				"a listing of the old version": start + ", range 9 1, list, " + write + ", range 2 1!",
+				"a write before the ranges":    start + ", " + write + ", range 9 1, " + write + ", range 2 1!",
+				"another process":              changed + "connection 2, head, range 2 1, connection 1, range 2 1!",
+				"later independent ranges":     changed + "range 2 1!, sleep 5, range 2 1, " + write + ", range 3 1",
+				"the client's own write":       start + ", range 9 1, through 12, forget, range 0 10",
+			})
+		}
+		runScripts(t, false, map[string]string{
+			"at another endpoint": "head, range 9 1, " + write + ", endpoint 2, range 2 1!, head, range 2 1",
+			"after an eviction":   "head, range 9 1, " + write + ", sleep 2, evict, range 2 1!",
+		})
+	}
+	runScripts(t, false, map[string]string{"another size": "head, through 12, range 0 10!, head, range 0 12"})
+}
+
+func TestNewerReadAtTheEndpointAdmitsADelete(t *testing.T) {
+	runScripts(t, false, map[string]string{
+		"of the store's version": "direct 12, get, discover, endpoint 2, combined-get, delete",
+		"of an outdated version": "direct 12, get, discover, direct 14, endpoint 2, combined-get, delete!",
 	})
 }
 
@@ -402,8 +432,8 @@ func TestListedSizes(t *testing.T) {
 		"a condition selects the version":               outdated + "conditional 5 5",
 		"another client":                                outdated + "client b, range 0 10",
 		"an unchanged size":                             "direct 10, list, discover, range 0 10",
-		"a listing before the write":                    "list, sleep 5, direct 12, discover, range 0 10",
-		"a write through the cache":                     "list, through 12, range 0 10, part 0 10, complete!",
+		"a listing before the write":                    "list, sleep 5, direct 12, discover, range 0 10!",
+		"a write through the cache":                     "list, through 12, range 0 10!, part 0 10!",
 		"a copy of a version with an old Last-Modified": "direct 12, sleep 901, list, part 0 5, part 5 5!",
 		"a copy of a restored version":                  "direct 8, discover, list, restore, part 0 4, part 4 4!, list, part 8 2",
 		"a move that starts over":                       "get, direct 12, part 0 6!, abort, list, part 0 6, part 6 6, complete, delete",

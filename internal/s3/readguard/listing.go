@@ -22,6 +22,9 @@ type listedVersion struct {
 	RequestedAt, ServedAt readhistory.Time
 }
 
+// unknownSize replaces the Size of a listedVersion once its client has written the path.
+const unknownSize = -1
+
 func (l listedVersion) toRecord() readhistory.Record {
 	return readhistory.Record{VersionHash: l.VersionHash, RequestedAt: l.RequestedAt, ServedAt: l.ServedAt}
 }
@@ -72,6 +75,15 @@ func (t listingTable) set(clientHash uint64, path object.Path, listed listedVers
 	return replaced
 }
 
+// forgetSize keeps the rest of the record, which the check of a delete needs.
+func (t listingTable) forgetSize(clientHash uint64, path object.Path) {
+	s, key := t.lockSet(clientHash, path)
+	defer s.mutex.Unlock()
+	if index := slices.Index(s.keys[:], key); index >= 0 {
+		s.versions[index].Size = unknownSize
+	}
+}
+
 // hashOtherProcesses returns the client hash under which an outdated size is kept after a new listing. Several processes
 // can count as one client, and the others still have that size.
 func hashOtherProcesses(clientHash uint64) uint64 { return ^clientHash }
@@ -79,11 +91,10 @@ func hashOtherProcesses(clientHash uint64) uint64 { return ^clientHash }
 // isBlockBoundary reports whether a client that has the current size is likely to end a range at offset too.
 func isBlockBoundary(offset int64) bool { return offset%1024 == 0 || offset%1000 == 0 }
 
-// findSize returns the record of a listing that has served size to the client, or the zero value.
+// findSize returns the record of a listing that has served size to the client, or the zero value. It needs request.listed.
 func (t listingTable) findSize(request *Request, size int64) listedVersion {
-	latest := t.get(request.ClientHash, request.Path)
-	if latest.ServedAt == 0 || latest.Size == size {
-		return latest
+	if request.listed.ServedAt == 0 || request.listed.Size == size {
+		return request.listed
 	}
 	earlier := t.get(hashOtherProcesses(request.ClientHash), request.Path)
 	if earlier.Size != size || readhistory.ToTime(request.Now) > earlier.ServedAt.Add(retention) {
@@ -114,7 +125,7 @@ func (g *Guard) RecordListing(request *Request, listing *object.ListRequest, pag
 		}
 		listed := listedVersion{versionHash, entry.Size, requestedAt, servedAt}
 		replaced := g.listings.set(request.ClientHash, path, listed)
-		if replaced.Size != listed.Size && mayFollowWrite(replaced.ServedAt, &entry.Fingerprint) && !isBlockBoundary(replaced.Size) {
+		if replaced.Size != listed.Size && replaced.Size != unknownSize && mayFollowWrite(replaced.ServedAt, &entry.Fingerprint) && !isBlockBoundary(replaced.Size) {
 			g.listings.set(hashOtherProcesses(request.ClientHash), path, replaced)
 		}
 	}
@@ -127,15 +138,17 @@ func (g *Guard) RecordListing(request *Request, listing *object.ListRequest, pag
 	g.pages.Add(request.ClientHash, served, hashes, page.Entries)
 }
 
-// checkListedSize returns ErrObjectChanged if selected, a range of current, ends at another size that an outdated listing
-// has served to the client. The refusal has no time limit, because a client that repeats the range still has that size.
+// checkListedSize returns ErrObjectChanged if selected, a range of current, ends at another size that the client's latest
+// listing has served, or an earlier one that was outdated. The refusal has no time limit, because a client that repeats the
+// range still has that size.
 func (g *Guard) checkListedSize(ctx context.Context, request *Request, selected object.Range, current *object.Fingerprint) error {
 	end := selected.Offset + selected.Length
 	if selected.IsSuffix || selected.Length <= 0 || end == current.Size {
 		return nil
 	}
 	listed := g.listings.findSize(request, end)
-	if !mayFollowWrite(listed.ServedAt, current) {
+	isLatest := listed.ServedAt != 0 && listed == request.listed
+	if !isLatest && !mayFollowWrite(listed.ServedAt, current) {
 		return nil
 	}
 	versionHash := object.HashVersion(request.Path, current.ETag)
@@ -145,7 +158,7 @@ func (g *Guard) checkListedSize(ctx context.Context, request *Request, selected 
 	if err := g.cluster.Sync(ctx, request.Path); err != nil { // The client's next listing must have current.
 		return err
 	}
-	if readhistory.WasReplaced(ctx, g.cluster, request.Path, new(listed.toRecord()), current.ETag) {
+	if !isLatest && readhistory.WasReplaced(ctx, g.cluster, request.Path, new(listed.toRecord()), current.ETag) {
 		return nil
 	}
 	return ErrObjectChanged.Withf("the range ends at the listed size %d, but the object has changed in the store and has %d bytes; "+

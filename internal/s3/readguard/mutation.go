@@ -77,6 +77,7 @@ func (g *Guard) FinishWrite(ctx context.Context, request *Request, etag object.E
 		return
 	}
 	g.finishMutation(ctx, request, finishedWrite)
+	g.listings.forgetSize(request.ClientHash, request.Path)
 	// The owner forgets at a restart that this was no direct write.
 	if len(g.pages.Find(request.ClientHash, request.Path)) > 0 {
 		g.recordContent(request, object.HashVersion(request.Path, etag))

@@ -71,7 +71,8 @@ func (o *Owner) tryAdmit(lookup *native.StatRequest, info *object.Info) bool {
 func (o *Owner) admit(ctx context.Context, lookup *native.StatRequest, info *object.Info, receivedAt time.Time) error {
 	request, response := newOwnerRequest(lookup.Path, &lookup.Reader, receivedAt, time.Now()), newOwnerResponse(&lookup.Reader, info)
 	served, isAdmitted := o.guard.admit(ctx, &request, &response)
-	if isAdmitted || !mayFollowWrite(served.getForeignServedAt(&request), &info.Fingerprint) {
+	foreignServedAt := served.getForeignServedAt(&request)
+	if isAdmitted || foreignServedAt == 0 || (!served.isBound && !mayFollowWrite(foreignServedAt, &info.Fingerprint)) {
 		return nil
 	}
 	return ErrObjectChanged
@@ -178,7 +179,7 @@ func (o *Owner) handleQuery(ctx context.Context, query *mutationQuery) (mutation
 	now := time.Now()
 	request := newOwnerRequest(query.Path, &query.Reader, now, now)
 	request.copiedHash = query.CopiedHash
-	request.listed = readhistory.Record{VersionHash: query.ListedHash, RequestedAt: readhistory.ToTime(now).Add(-query.ListedAge)}
+	request.listed = listedVersion{VersionHash: query.ListedHash, RequestedAt: readhistory.ToTime(now).Add(-query.ListedAge)}
 	served := o.guard.table.get(&request)
 	kind := query.Kind
 	switch {
@@ -191,6 +192,12 @@ func (o *Owner) handleQuery(ctx context.Context, query *mutationQuery) (mutation
 	}
 	request.refusesUnread = kind == deletion && !query.IsForSuccessor && query.ServedHash != served.VersionHash
 	var state mutationState
+	if query.Kind == deletion && served.ServedAt != 0 && query.ServedHash != 0 && query.ServedHash != served.VersionHash {
+		// The client has the store's bytes from its endpoint, so a record of other bytes is the older one.
+		if err := o.guard.fetchVersion(ctx, query.Path, &state); err != nil || query.ServedHash == object.HashVersion(query.Path, state.current.ETag) {
+			return state.toAnswer(), err
+		}
+	}
 	err := o.guard.applyMutation(ctx, &request, &served, kind, &state)
 	return state.toAnswer(), err
 }

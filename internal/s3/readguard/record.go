@@ -83,6 +83,8 @@ type record struct {
 	hasContent bool
 	// hasSize is true if the client's latest read started with a HEAD.
 	hasSize bool
+	// isBound is true if that read started with a HEAD or a listing. Its ranges then belong together, whoever writes the path.
+	isBound bool
 	// isUnread is true if a delete of the version was refused, and the client has neither read nor copied it since.
 	isUnread bool
 	// resemblesCopy is true if the client has only read an outdated version of the same size.
@@ -103,10 +105,15 @@ func (r *record) getForeignServedAt(request *Request) readhistory.Time {
 // holdsPart reports whether the client has bytes that it may combine with those of a later range.
 func (r *record) holdsPart() bool { return r.hasRanges || r.incompleteCount > 0 }
 
-// wouldMix reports whether response, of another version, continues a read of r that may have been outdated.
+// precedes reports whether listed was served after the latest response of r, and so can have started another read.
+func (r *record) precedes(listed *listedVersion) bool {
+	return listed.Size != unknownSize && listed.ServedAt > r.ServedAt
+}
+
+// wouldMix reports whether response, of another version, continues a read of r that is bound or may have been outdated.
 func (r *record) wouldMix(response *Response, versionHash uint64, now readhistory.Time) bool {
 	dependsOnRecord := r.holdsPart() || (r.hasSize && r.size != response.Version.Size)
-	if response.Kind != Ranged || !dependsOnRecord || !mayFollowWrite(r.ServedAt, &response.Version) {
+	if response.Kind != Ranged || !dependsOnRecord || (!r.isBound && !mayFollowWrite(r.ServedAt, &response.Version)) {
 		return false
 	}
 	isWhole := response.Length == response.Version.Size && response.Length > 0
@@ -128,9 +135,9 @@ func (r *record) recordResponse(request *Request, response *Response) {
 	r.resemblesCopy = r.resemblesCopy && response.Kind == Head
 	switch {
 	case response.Kind == Head:
-		r.hasSize = true
+		r.hasSize, r.isBound = true, true
 	case response.Kind == Independent:
-		r.hasSize = r.hasSize && r.hasRanges
+		r.hasSize, r.isBound = r.hasSize && r.hasRanges, r.isBound && r.hasRanges
 	case !r.hasRanges:
 		r.hasRanges, r.firstPosition = true, response.hashPosition()
 	}
