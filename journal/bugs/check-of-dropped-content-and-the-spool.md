@@ -15,6 +15,7 @@ All are open. The tests are in `internal/cli/fuse/droppedcontent_test.go`, as su
 | A directory's rename just after a kill gave `ENOENT` in 8 of 8 runs, and left both directories. | No | It lists the hidden sibling, which is deleted before its copy. | `directory-rename` |
 | With held GETs and `--timeout=2s`, `rm` of an open file blocked its directory for 60 s. | No | `preserveVersion` has no timeout, and the kernel locks the directory. | `unlink-in-outage` |
 | Removing four open files of 24 MiB left 28 of 100 MiB in `--spool-dir`, and a write got `ENOSPC`. | No | The limit of half the free space applies to each file. | `full-spool` |
+| Beside 75 renames over a file, 2 of 634 processes that mapped it got `SIGBUS`. | Yes, 13 of 597 | An open between `preserveVersionsLocked` and the removal gets no copy. | `open-during-unlink` |
 
 Two statements were too broad. A killed `dd of=new` still publishes its partial file, since `dd` moves its output to descriptor 1 as a shell does.
 And a killed writer's exit waits up to `--timeout` for each file: 24 s for ten files at 2 s.
@@ -24,6 +25,7 @@ And a killed writer's exit waits up to `--timeout` for each file: 24 s for ten f
 - Redirections in bash and dash, tar, rsync, git, `numpy.memmap`, `torch.save` and safetensors, including the removal of mapped files.
 - Kills of SQLite in four journal modes, with and without sync, and of DuckDB.
 - 364 runs of `tee` while 3% of the store's requests failed. None of the 222 killed ones published a file, and the others stored every byte.
+- 6,000 random writes, truncations, reads and mapped changes, compared with a local file.
 - A write error on the disk under `--spool-dir`, `rm -r` beside a kill, and `cp` from pipes and to local files. No power loss was tested.
 
 ## The changed tests

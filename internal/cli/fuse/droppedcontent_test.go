@@ -3,6 +3,7 @@
 package fuse_test
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -29,6 +30,7 @@ func TestKnownIssuesOfDroppedContent(t *testing.T) {
 	f.runInDirectory("directory-rename", testDirectoryRenameDuringDrop)
 	f.runInDirectory("unlink-in-outage", testUnlinkDuringHeldDownload)
 	f.runInDirectory("full-spool", testRemovedFilesFillSpool)
+	f.runInDirectory("open-during-unlink", testOpenDuringUnlink)
 }
 
 // hasUnstoredCopy reports whether the trash or spoolDirectory has a copy of dropped content.
@@ -140,4 +142,24 @@ func testRemovedFilesFillSpool(f fixture) {
 		f.checkError(err, syscall.ENOSPC)
 	}
 	knownissue.Check(f.T, err == nil, "the copies of removed files leave half of --spool-dir to writers")
+}
+
+// A read fills the page cache as the page fault of a mapping does, which gets SIGBUS in place of ESTALE.
+func testOpenDuringUnlink(f fixture) {
+	f.put("f", make([]byte, 1<<20))
+	id, err := f.control.AddFault(f.Context(), emulator.Fault{
+		Kind: emulator.FaultHoldRequest, Prefix: f.getObjectPath("f"), Operations: []string{"DeleteObject"}, Count: 1, Delay: 2 * time.Second,
+	})
+	f.check(err)
+	unlinkErrors := make(chan error, 1)
+	go func() { unlinkErrors <- os.Remove(f.getPath("f")) }()
+	f.check(f.control.WaitForFault(f.Context(), id, 1))
+	reader, err := os.Open(f.getPath("f"))
+	f.check(<-unlinkErrors)
+	if err == nil {
+		defer reader.Close()
+		clustertest.RunCommand(f, f.cluster, "evict", "s3://"+string(f.prefix))
+		_, err = io.ReadAll(reader)
+	}
+	knownissue.CheckRace(f.T, err == nil || os.IsNotExist(err), "a file that is opened during its unlink is absent or stays readable")
 }
