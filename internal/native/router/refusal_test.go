@@ -82,3 +82,13 @@ func TestKnownIssueShortOverflowFailsS3Read(t *testing.T) {
 	}
 	knownissue.Check(t, err == nil, "an S3 read outlasts a short overflow of a worker's queue")
 }
+
+func TestKnownIssueShortOverflowFailsWrite(t *testing.T) {
+	t.Parallel()
+	routes, _ := startRefusingCluster(t, object.ErrAdmissionRefused, 2)
+	err := routes.Delete(t.Context(), testPath, object.MutationOptions{Confirmer: object.LocalCaller})
+	if err != nil && !errors.Is(err, object.ErrThrottled) {
+		t.Fatalf("Delete returned %v, expected nil or ErrThrottled", err)
+	}
+	knownissue.Check(t, err == nil, "a write that admission has not started outlasts a short overflow of its queue")
+}
