@@ -54,10 +54,10 @@ func (c *Client) PurgeTrash(ctx context.Context, path Path) (copyCount, byteCoun
 	return copyCount, byteCount, cmp.Or(err, waitErr)
 }
 
-// visitTrash reads the shards in parallel, and calls visit for one page at a time.
+// visitTrash reads the shards in parallel, and calls visit for one page at a time. The failure of a shard stops no other.
 func (c *Client) visitTrash(ctx context.Context, callName string, prefix Path, visit func([]TrashEntry)) error {
 	var mutex sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group
 	for shardIndex := range native.TrashShardCount {
 		group.Go(func() error {
 			return c.router.VisitTrashShard(ctx, callName, native.TrashPageRequest{Prefix: prefix, ShardIndex: shardIndex}, func(page []TrashEntry) {

@@ -6,4 +6,8 @@
 
 **Cause.** `purgeRecords` deletes the record of a hashed copy that is still running. `visitPage` skips a copy without a record. The purge waits only for the copies that began before it, so one that begins meanwhile is still affected.
 
-**Open.** `TestKnownIssuePurgeOrphansCopyInProgress` shows it.
+**Fix.** A hashed copy writes its record again after the copy, and the purge deletes such a record before the copy's name. In every order of the four requests, a copy that remains has its record.
+
+**Test.** `TestPurgeOrphansNoCopyInProgress` was the tester's marked test.
+
+**Cost.** One more PUT for each copy of a hashed key.

@@ -6,4 +6,6 @@
 
 **Cause.** `Client.visitTrash` cancels the other shards when the first returns `ErrVersionsRemain`.
 
-**Open.** `TestKnownIssueVersionedPurgeAbandonsOtherShards` shows it, on versitygw.
+**Fix.** No shard's failure cancels another. A listing that fails therefore waits for the other shards too.
+
+**Test.** `TestVersionedPurgeFinishesEveryShard`, on versitygw, was the tester's marked test.

@@ -44,8 +44,8 @@ func (t *Trash) purgeRecords(ctx context.Context, caller *auth.Key, request *nat
 			if err = object.ConfirmClient(ctx, confirmer); err == nil {
 				err = t.abortUploads(ctx, name, object.LocalCaller, func(upload object.PendingUpload) bool { return upload.Path == name })
 			}
-			if err == nil {
-				err = t.deleteCopy(ctx, name, true)
+			if err == nil { // A copy that is stored after the second DELETE writes its record again.
+				err = cmp.Or(t.deleteObject(ctx, stored.name), t.deleteObject(ctx, name))
 			}
 		}
 		if err != nil && !errors.Is(err, object.ErrNotFound) {

@@ -194,6 +194,9 @@ func (t *Trash) copyVersion(ctx context.Context, task *copyTask) error {
 	}
 	isRejected := errors.Is(err, object.ErrPreconditionFailed) || errors.Is(err, object.ErrNotFound) ||
 		errors.Is(err, object.ErrSourceChanged) || errors.Is(err, object.ErrInvalidRange)
+	if task.isHashed && !isRejected { // A purge removes a record that has no copy yet.
+		err = cmp.Or(err, t.putText(ctx, task.name+recordSuffix, string(task.Path)))
+	}
 	isUnverified := err == nil && etag != task.Version.ETag
 	if !isRejected && !isUnverified {
 		return err

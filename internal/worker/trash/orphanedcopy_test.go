@@ -6,10 +6,9 @@ import (
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
-func TestKnownIssuePurgeOrphansCopyInProgress(t *testing.T) {
+func TestPurgeOrphansNoCopyInProgress(t *testing.T) {
 	const prefix, hashedPath = testBucket + "users/42/", testBucket + "users/42//alice"
 	var f *fixture
 	var firstCopy sync.Once
@@ -23,5 +22,7 @@ func TestKnownIssuePurgeOrphansCopyInProgress(t *testing.T) {
 	_ = f.delete(hashedPath, object.RetainDefault) // The purge may make it fail.
 	_, err := f.readAllPages(f.purgePage, administrator, prefix)
 	f.check(err)
-	knownissue.Check(t, len(f.listStoredNames(testControl)) == 0, "a purge erases a copy that was in progress during an earlier purge")
+	if names := f.listStoredNames(testControl); len(names) > 0 {
+		t.Errorf("the trash has %q after the second purge, expected nothing", names)
+	}
 }

@@ -19,13 +19,12 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/must"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
-func TestKnownIssueVersionedPurgeAbandonsOtherShards(t *testing.T) {
+func TestVersionedPurgeFinishesEveryShard(t *testing.T) {
 	t.Parallel()
 	ctx, external := t.Context(), startVersityGateway(t, "--versioning-dir", t.TempDir())
 	for _, bucket := range []string{localcluster.DefaultBucket, localcluster.ControlBucket} {
@@ -57,5 +56,7 @@ func TestKnownIssueVersionedPurgeAbandonsOtherShards(t *testing.T) {
 		}
 	}
 	clustertest.RequireContains(t, clustertest.RunFailingCommand(t, cluster, "trash", "purge", "s3://sample/users/42/"), "noncurrent versions")
-	knownissue.CheckRace(t, len(clustertest.ListTrash(t, cluster, "sample/users/42/")) == 0, "a purge that reports only noncurrent versions has deleted every copy")
+	if copies := clustertest.ListTrash(t, cluster, "sample/users/42/"); len(copies) > 0 {
+		t.Errorf("the purge has left %d current copies, expected none", len(copies))
+	}
 }
