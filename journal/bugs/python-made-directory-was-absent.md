@@ -6,13 +6,14 @@
 
 **Cause.** `mkdir` and `makedirs` succeeded and did nothing.
 
-**Fix.** The process remembers a directory that it has made, and `info`, `isdir`, `exists` and `ls` report it. It forgets the directory when it removes it or stores a file under it. From then on the store
-answers, so the record stays small and does not outlive another client's deletion of those files.
+**Fix.** `makedirs` adds the file system to that exemption, the function `_is_object_storage`, if the program has imported Lightning.
+
+**Failed attempt.** The process remembered each directory that it had made, until it stored a file there. That [outlived failed writes](python-unstored-directory-persists.md), and a repeated `put` nested its tree.
+It also departed from two tests of fsspec's suite, which were weakened for it instead of being taken as a warning.
 
 **Rejected.** Storing a directory marker would show it to every client. But `fsspec.open`, `put` and the mapper make the parent of each file that they write, so every write would cost another request and
 leave a marker, also in a transaction that is rolled back.
 
-**Tests.** `test_new_directory_exists_in_its_process` and `test_directory_that_has_had_a_file_follows_the_store` failed without the fix. The tester's script holds, and Lightning 2.6.6 runs `Trainer.fit` with that logger.
-Two tests of fsspec's own suite expect a directory to be absent after `mkdir` on such a store. They now run without that call.
+**Tests.** `test_lightning_takes_the_file_system_for_an_object_store` uses a stand-in for Lightning's module. The fix follows the source of that module. Lightning itself has not been run with it.
 
-**Cost.** After `mkdir(d)`, `cp(file, d)` writes into the directory, as on a local disk. It used to write the object `d`.
+**Cost.** It depends on a private name of Lightning. If that changes, the error returns. Any other program that requires `isdir` after `makedirs` fails, as it does with s3fs.

@@ -20,3 +20,8 @@ looks at any file. A transaction that stores nothing makes another thread's open
 These two histories have equal calls: a pool that existed before the transaction runs `fs.touch(path)` for the transaction's owner, or for someone else. The first must be discarded and
 the second stored. Neither a thread's start time nor its context tells them apart, because a pool passes on no context, and pyarrow's threads have no Python caller.
 An unrelated asyncio task on the owner's thread is in the same position, and gets no warning.
+
+**A regression of this fix.** The tester of the Python fixes found that a commit lost more of other threads' closed files than in 0.2.0. One open file of any thread failed it, and all closed ones were discarded.
+Now a commit that fails only for other threads' open files still stores their closed ones, and raises `InternalError`. It withholds commit markers, which could publish the open file, and the files of its own thread, which gets the error.
+`test_open_file_of_another_thread_discards_no_closed_file_of_other_threads` failed without that. Letting such a commit succeed was rejected: a pool's file that nobody closes would be missing from a confirmed transaction.
+The cost is that a pool's closed files are stored by a commit that used to store nothing.

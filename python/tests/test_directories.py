@@ -1,46 +1,40 @@
-"""Directories that were made and have no file yet."""
+"""A directory exists only while the store has a key under it."""
 
+import sys
+import types
+
+import fsspec
 import pytest
-
-from ringcache.fsspec import RingcacheFileSystem
-
-
-@pytest.mark.parametrize("method", ["mkdir", "makedirs"])
-def test_new_directory_exists_in_its_process(client, file_system, directory, method):
-    """Lightning's CSVLogger requires this."""
-    getattr(file_system, method)(path := directory + "/logs/version_0")
-    other = RingcacheFileSystem(skip_instance_cache=True)
-    assert (other.isdir(path), other.isdir(directory), other.exists(path + "1")) == (True, True, False)
-    assert (other.ls(path), other.ls(directory, detail=False)) == ([], [directory + "/logs"])
-    assert list(client.list_entries(directory)) == []
+from local_cluster import list_stored_names, write_files
 
 
-@pytest.mark.parametrize(("method", "arguments"), [("rmdir", ()), ("rm", (True,))])
-def test_new_directory_can_be_removed(file_system, directory, method, arguments):
-    file_system.mkdir(path := directory + "/empty")
-    getattr(file_system, method)(path, *arguments)
-    assert not file_system.exists(path)
+def test_repeated_put_has_the_same_destination(cluster, client, file_system, directory, tmp_path):
+    write_files(tmp_path, {"part-0": "rows"})
+    with cluster.deny_requests("PutObject", directory + "/"), pytest.raises(PermissionError):
+        file_system.put(str(tmp_path), directory, recursive=True)
+    file_system.put(str(tmp_path), directory, recursive=True)
+    assert list_stored_names(client, directory) == {"part-0"}
 
 
-@pytest.mark.parametrize("method", ["put", "cp", "mv"])
-def test_directory_that_has_had_a_file_follows_the_store(client, file_system, directory, method):
-    client.write(source := directory + "/source", b"")
-    file_system.mkdir(path := directory + "/new")
-    getattr(file_system, method)(__file__ if method == "put" else source, path)
-    (stored,) = file_system.ls(path, detail=False)
-    assert stored.startswith(path + "/")
-    client.delete(stored)
-    assert not file_system.exists(path)
-
-
-def test_tree_with_a_new_directory_can_be_moved(file_system, directory):
-    file_system.touch(directory + "/old/file")
-    file_system.mkdir(directory + "/old/empty")
-    file_system.mv(directory + "/old", directory + "/new", recursive=True)
-    assert (file_system.find(directory), file_system.exists(directory + "/old")) == ([directory + "/new/file"], False)
+def test_existing_directory_follows_the_store_after_makedirs(client, file_system, directory):
+    client.write(directory + "/part-0", b"rows")
+    file_system.makedirs(directory, exist_ok=True)
+    client.delete(directory + "/part-0")
+    assert not file_system.exists(directory)
 
 
 def test_missing_bucket_is_not_made(file_system):
     file_system.makedirs("no-such-bucket/directory")
     for path in ("no-such-bucket", "no-such-bucket/directory"):
         assert not file_system.exists(path)
+
+
+@pytest.mark.parametrize("package", ["lightning.fabric", "lightning_fabric"])
+def test_lightning_takes_the_file_system_for_an_object_store(file_system, directory, monkeypatch, package):
+    """Lightning is no test dependency. Its CSVLogger calls `makedirs`, and then needs this function or `isdir`."""
+    module, known_store = types.ModuleType(package + ".utilities.cloud_io"), object()
+    module._is_object_storage = lambda fs: fs is known_store
+    monkeypatch.setitem(sys.modules, module.__name__, module)
+    file_system.makedirs(directory, exist_ok=True)
+    candidates = [file_system, known_store, fsspec.filesystem("file")]
+    assert list(map(module._is_object_storage, candidates)) == [True, True, False]

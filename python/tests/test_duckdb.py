@@ -63,3 +63,17 @@ def test_python_function_of_a_statement_can_write_compressed_files(connection, f
     connection.create_function("write_files", write_files, ["VARCHAR"], "VARCHAR", side_effects=True)
     connection.execute("SELECT write_files('file')").fetchall()
     assert list(map(gzip.decompress, file_system.cat(directory + "/*").values())) == [b"data"] * 2
+
+
+@pytest.mark.parametrize(
+    ("option", "name"), [("PER_THREAD_OUTPUT", "data_1.csv"), ("PARTITION_BY (day)", "day=7/a.csv")]
+)
+def test_overwrite_of_a_directory_fails_unless_it_is_empty(connection, file_system, directory, option, name):
+    file_system.pipe(contents := {f"{directory}/{name}": b"id\n-1\n"})
+    statement = f"COPY events TO 'ringcache://{directory}' ({option}, OVERWRITE)"
+    with pytest.raises(duckdb.Error, match="DuckDB cannot remove the files"):
+        connection.execute(statement)
+    assert file_system.cat(directory, recursive=True) == contents
+    file_system.rm(directory, recursive=True)
+    connection.execute(statement)
+    assert connection.execute(f"SELECT count(*) FROM 'ringcache://{directory}/**/*.csv'").fetchall() == [(1000,)]

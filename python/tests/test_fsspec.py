@@ -25,10 +25,7 @@ class TestAbstractSuite(
     abstract.AbstractPutTests,
 ):
     @pytest.fixture
-    def fs(self, file_system, request, monkeypatch):
-        if request.node.name in ("test_copy_directory_to_new_directory", "test_put_directory_to_new_directory"):
-            # They expect that their target is absent after `mkdir`, to show that a call has stored nothing.
-            monkeypatch.setattr(file_system, "mkdir", lambda _path: None)
+    def fs(self, file_system):
         return file_system
 
     @pytest.fixture

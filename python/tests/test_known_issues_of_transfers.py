@@ -126,14 +126,6 @@ def test_append_drops_metadata_of_previous_content(cluster, client, file_system,
     assert metadata.items() & cluster.get_metadata(path)[0]["Metadata"].items() == {("owner", "test")}
 
 
-@mark_known_issue("key-is-taken-for-pattern")
-def test_mapper_deletes_key_with_brackets(client, file_system, directory):
-    mapper = file_system.get_mapper(directory)
-    mapper["a[1].csv"], mapper["a1.csv"] = b"deleted", b"kept"
-    del mapper["a[1].csv"]
-    assert list_stored_names(client, directory) == {"a1.csv"}
-
-
 @mark_known_issue("transaction-exhausts-descriptors", raises=OSError)
 def test_transaction_has_more_files_than_descriptors(client, file_system, directory):
     file_system.exists(directory)

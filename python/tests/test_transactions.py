@@ -7,6 +7,8 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
+import pyarrow
+import pyarrow.dataset
 import pytest
 from local_cluster import list_stored_names
 
@@ -338,3 +340,50 @@ def test_transaction_of_dir_wrapper_stores_its_files_at_the_end(file_system, dir
     assert file_system.find(directory) == [directory + "/part"]
     with fsspec.filesystem("dir", path="/", fs=fsspec.filesystem("memory")).transaction as transaction:
         assert type(transaction) is fsspec.transaction.Transaction
+
+
+@pytest.mark.filterwarnings("ignore:a transaction has discarded:RuntimeWarning")
+def test_dataset_of_signal_handler_is_no_part_of_the_transaction(client, file_system, directory):
+    def save_checkpoint(_number, _frame):
+        pyarrow.dataset.write_dataset(pyarrow.table({"id": [1]}), directory, filesystem=file_system, format="parquet")
+
+    previous_handler = signal.signal(signal.SIGUSR1, save_checkpoint)
+    transaction = file_system.start_transaction()
+    try:
+        signal.raise_signal(signal.SIGUSR1)
+    finally:
+        transaction.complete(commit=False)
+        signal.signal(signal.SIGUSR1, previous_handler)
+    assert list_stored_names(client, directory) == {"part-0.parquet"}
+
+
+def test_dataset_outside_a_signal_handler_is_part_of_the_transaction(file_system, directory):
+    with file_system.transaction:
+        pyarrow.dataset.write_dataset(pyarrow.table({"id": [1]}), directory, filesystem=file_system, format="parquet")
+        assert file_system.find(directory) == []
+    assert file_system.find(directory) == [directory + "/part-0.parquet"]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the handler's pool makes the same calls as the transaction's")
+@pytest.mark.filterwarnings("ignore:a transaction has discarded")
+def test_thread_pool_of_signal_handler_is_no_part_of_the_transaction(file_system, directory):
+    transaction = file_system.start_transaction()
+    call_in_signal_handler(lambda: call_in_thread(file_system.touch, directory + "/checkpoint"))
+    transaction.complete(commit=False)
+    assert file_system.exists(directory + "/checkpoint")
+
+
+def test_open_file_of_another_thread_discards_no_closed_file_of_other_threads(client, file_system, directory):
+    file_system.start_transaction()
+    file_system.touch(directory + "/own")
+    for name in ("report", "_SUCCESS"):
+        call_in_thread(file_system.touch, f"{directory}/{name}")
+    file = call_in_thread(file_system.open, directory + "/open", "wb")
+    with (
+        pytest.warns(RuntimeWarning, match="/_SUCCESS', which other threads had written"),
+        pytest.raises(ringcache.InternalError, match="still open"),
+    ):
+        file_system.end_transaction()
+    with pytest.raises(ValueError, match="its transaction has ended"):
+        file.close()
+    assert list_stored_names(client, directory) == {"report"}

@@ -1,11 +1,14 @@
 """Writes to `zip://member::ringcache://` URLs."""
 
 import contextlib
+import io
 import zipfile
 
 import fsspec
 import pandas
 import pytest
+
+import ringcache
 
 OPTIONS = {"zip": {"mode": "w"}}
 
@@ -63,3 +66,19 @@ def test_pandas_writes_a_member(client, directory):
     url = f"zip://table.csv::ringcache://{directory}/archive"
     pandas.DataFrame({"id": [1]}).to_csv(url, index=False, storage_options=OPTIONS)
     assert read_members(client, directory + "/archive") == {"table.csv": b"id\n1\n"}
+
+
+def test_pandas_writes_a_parquet_member(cluster, client, directory):
+    frame, url = pandas.DataFrame({"id": [1]}), f"zip://table.parquet::ringcache://{directory}/archive"
+    with cluster.deny_requests("PutObject", directory), pytest.raises(PermissionError):
+        frame.to_parquet(url, storage_options=OPTIONS)
+    frame.to_parquet(url, storage_options=OPTIONS)
+    assert pandas.read_parquet(io.BytesIO(read_members(client, directory + "/archive")["table.parquet"])).equals(frame)
+
+
+def test_partitioned_table_is_refused(client, directory):
+    client.write(path := directory + "/archive", b"old")
+    frame = pandas.DataFrame({"id": [1, 2], "day": [1, 2]})
+    with pytest.raises(ringcache.RingcacheError, match="partitioned table"):
+        frame.to_parquet(f"zip://table::ringcache://{path}", partition_cols=["day"], storage_options=OPTIONS)
+    assert client.read(path) == b"old"

@@ -1,5 +1,6 @@
 """Finds out from the interpreter's state whether a call is part of cleanup."""
 
+import contextlib
 import gc
 import opcode
 import sys
@@ -45,19 +46,25 @@ def find_ending_files() -> list[Any]:
     return [file for frame in _walk_block_exits() for file in getattr(frame.f_locals["self"], "fobjects", ())]
 
 
-def _get_handled_exceptions() -> dict[int, Any]:
-    """Return the exception that each thread is handling, by thread ID."""
-    if sys.version_info >= (3, 12):
-        return sys._current_exceptions()
-    # Python 3.11 allocates tuples under the lock of its thread list, where a garbage collection can deadlock.
+@contextlib.contextmanager
+def pause_garbage_collection() -> Iterator[None]:
+    """Python 3.11 allocates objects under the lock of its thread list, where a garbage collection can deadlock."""
     was_enabled = gc.isenabled()
     try:
         if was_enabled:  # Otherwise another thread is here, and can enable it before this line.
             gc.disable()
-        return {thread_id: info[1] for thread_id, info in sys._current_exceptions().items()}
+        yield
     finally:
         if was_enabled:
             gc.enable()
+
+
+def _get_handled_exceptions() -> dict[int, Any]:
+    """Return the exception that each thread is handling, by thread ID."""
+    if sys.version_info >= (3, 12):
+        return sys._current_exceptions()
+    with pause_garbage_collection():
+        return {thread_id: info[1] for thread_id, info in sys._current_exceptions().items()}
 
 
 def get_old_exceptions() -> list[tuple[int, BaseException, object]]:

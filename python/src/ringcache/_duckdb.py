@@ -1,4 +1,4 @@
-"""Refuses the files that DuckDB writes through a registered file system and never closes.
+"""Refuses the statements of DuckDB that would succeed on a registered file system without their effect.
 
 DuckDB drops a gzip or zstd file, and the scripts of EXPORT DATABASE, without `close`. A finalizer cannot store them: it
 cannot fail the statement, and a failed statement drops its files in the same way.
@@ -9,6 +9,7 @@ import errno
 import functools
 import os
 import sys
+import threading
 import traceback
 
 from ._errors import RingcacheError
@@ -16,6 +17,9 @@ from ._errors import RingcacheError
 _GZIP_MAGIC, _ZSTD_MAGIC = b"\x1f\x8b", b"\x28\xb5\x2f\xfd"
 _EXPORT_SCRIPT_NAMES = ("schema.sql", "load.sql")
 _MAX_NATIVE_FRAME_COUNT = 64
+
+# By thread ID. A native thread loses its threading.local values between two calls.
+_listed_directories: dict[int, str | None] = {}
 
 
 class _SymbolInfo(ctypes.Structure):
@@ -56,3 +60,16 @@ def check_duckdb_output(path: str, first_bytes: memoryview) -> None:
             "write Parquet or uncompressed text, or use an s3:// URL with a gateway",
             path,
         )
+
+
+def record_listing(directory: str | None) -> None:
+    """`directory` is None unless `ls` got a URL, as it does from DuckDB and not from `glob`."""
+    _listed_directories[threading.get_ident()] = directory
+
+
+def check_duckdb_path(path: str) -> None:
+    """For OVERWRITE, DuckDB joins a directory with the full paths from `ls`, and skips those that do not exist."""
+    directory = _listed_directories.get(threading.get_ident())
+    if directory and path.startswith(f"{directory}/{directory}/") and is_called_by_duckdb():
+        message = "DuckDB cannot remove the files of this directory for OVERWRITE: remove them first with rm"
+        raise RingcacheError(errno.ENOTSUP, message, directory)

@@ -9,6 +9,8 @@ import traceback
 from types import FrameType
 from typing import Any
 
+from ._cleanup import pause_garbage_collection
+
 
 def _is_registered_handler(frame: FrameType) -> bool:
     for number in signal.valid_signals():
@@ -42,8 +44,31 @@ def _is_signal_handler(frame: FrameType) -> bool:
     return any(name not in variables for name in names) and _is_registered_handler(frame)
 
 
+def _find_handler_above(frame: FrameType) -> FrameType | None:
+    return next((caller for caller, _ in traceback.walk_stack(frame) if _is_signal_handler(caller)), None)
+
+
+def _find_handler_of_dataset_write() -> FrameType | None:
+    """A native thread of pyarrow writes for a thread that is waiting in `write_dataset`."""
+    handlers = set()
+    with pause_garbage_collection():
+        top_frames = sys._current_frames()
+    for thread_id, top_frame in top_frames.items():
+        for frame, _ in traceback.walk_stack(top_frame):
+            if (frame.f_globals.get("__name__"), frame.f_code.co_name) == ("pyarrow.dataset", "write_dataset"):
+                handlers.add(_find_handler_above(frame) if thread_id == threading.main_thread().ident else None)
+                break
+    if len(handlers) > 1:
+        raise RuntimeError(
+            "a signal handler and another thread are both in write_dataset, so the transaction of this file is "
+            "unknown: in the handler, use fsspec.filesystem('ringcache', skip_instance_cache=True)"
+        )
+    return next(iter(handlers), None)
+
+
 def find_signal_handler() -> FrameType | None:
-    """Return the frame of the innermost signal handler that this thread is running."""
-    if threading.current_thread() is not threading.main_thread():
-        return None
-    return next((frame for frame, _ in traceback.walk_stack(sys._getframe()) if _is_signal_handler(frame)), None)
+    """Return the frame of the innermost signal handler that this thread is running, or for which it writes."""
+    if threading.current_thread() is threading.main_thread():
+        return _find_handler_above(sys._getframe())
+    *_, (entry_frame, _) = traceback.walk_stack(sys._getframe())
+    return _find_handler_of_dataset_write() if entry_frame.f_globals.get("__name__") == "pyarrow.fs" else None

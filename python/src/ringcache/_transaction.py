@@ -36,6 +36,15 @@ def _reset_lock() -> None:
 os.register_at_fork(after_in_child=_reset_lock)
 
 
+def _new_open_file_error(path: str) -> ValueError:
+    """An open file can be partial, and a wrapper can still hold bytes."""
+    return ValueError(f"{path!r} is still open: close or discard every file before the transaction ends")
+
+
+def _new_ended_error() -> RuntimeError:
+    return RuntimeError("its transaction has ended without storing it")
+
+
 class _Entry:
     def __init__(self, file: _File, mode: str) -> None:
         self.file, self.writer, self.is_exclusive = file, get_atomic_writer(file), "x" in mode
@@ -85,25 +94,39 @@ class MarkerLastTransaction(Transaction):  # type: ignore[misc]
             message = f"mode {mode!r} would miss the transaction's earlier write: make all changes in one open file"
             raise RingcacheError(errno.EBUSY, message, path)
 
-    def _list_finished_entries(self) -> list[_Entry]:
-        """Return the entries that are not discarded, or raise if one is unfinished."""
-        entries = []
+    def _list_finished_entries(self) -> tuple[list[_Entry], str | None]:
+        """Return the closed entries and the path of another thread's open file. Raise if any other is unfinished."""
+        entries, open_path = [], None
         for entry in self.files:
-            with entry.writer._lock:
-                if entry.writer._is_discarded:
+            writer = entry.writer
+            with writer._lock:
+                if writer._is_discarded:
                     continue
-                entry.writer._check_failure()
-                if not entry.writer.closed:  # It can be partial, and a wrapper can still hold bytes.
-                    raise ValueError(
-                        f"{entry.writer.path!r} is still open, so no file of the transaction is stored: "
-                        "close or discard every file before the transaction ends"
-                    )
-            entries.append(entry)
-        return entries
+                writer._check_failure()
+                if writer.closed:
+                    entries.append(entry)
+                elif writer._thread_id == threading.get_ident():
+                    raise _new_open_file_error(writer.path)
+                else:  # Under the same lock, so that its `close` cannot succeed from now on.
+                    open_path = writer.path
+                    writer._abort(_new_ended_error())
+        return entries, open_path
 
-    def _order_entries(self) -> list[_Entry]:
+    def _store_files(self) -> None:
+        entries, open_path = self._list_finished_entries()
+        if open_path is not None:
+            # This thread gets an exception, but the others have seen their `close` succeed. A commit marker could
+            # publish the open file.
+            entries = [entry for entry in entries if entry.writer._thread_id != threading.get_ident()]
+            stages = self.fs.client._get_marker_stages(entry.writer.path for entry in entries)
+            entries = [entry for entry, stage in zip(entries, stages, strict=True) if not stage]
+        for entry in self._order_entries(entries):
+            entry.writer._store_once()
+        if open_path is not None:
+            raise _new_open_file_error(open_path)
+
+    def _order_entries(self, entries: list[_Entry]) -> list[_Entry]:
         """Return the entries to store, commit markers last, or raise if the transaction must store nothing."""
-        entries = self._list_finished_entries()
         # Storing an earlier write of a path would end the multipart upload of the last. Mode "x" is also a condition.
         last_entries = {entry.writer.path: entry for entry in entries}
         entries = [entry for entry in entries if entry.is_exclusive or entry is last_entries[entry.writer.path]]
@@ -132,7 +155,7 @@ class MarkerLastTransaction(Transaction):  # type: ignore[misc]
             with writer._lock:
                 if writer.closed and writer._is_unfinished():
                     closed_paths.append(writer.path)
-                writer._abort(RuntimeError("its transaction has ended without storing it"))
+                writer._abort(_new_ended_error())
         if closed_paths:
             message = f"a transaction has discarded {format_paths(closed_paths)}, which other threads had written"
             warnings.warn(message, RuntimeWarning, stacklevel=4)
@@ -151,8 +174,7 @@ class MarkerLastTransaction(Transaction):  # type: ignore[misc]
         try:
             if commit:
                 with report_partial_outcome():
-                    for entry in transaction._order_entries():
-                        entry.writer._store_once()
+                    transaction._store_files()
                 is_committed = True
         finally:
             transaction._discard_unstored_files(is_committed=is_committed)

@@ -1,6 +1,5 @@
 """The upload of local files."""
 
-import errno
 import os
 import shutil
 from typing import Any
@@ -8,7 +7,7 @@ from typing import Any
 from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
 
-from ._errors import RingcacheError, new_rewritten_marker_error
+from ._errors import new_rewritten_marker_error
 from ._modes import get_transfer_mode
 
 LocalVersion = tuple[int, int, int]
@@ -17,15 +16,6 @@ LocalVersion = tuple[int, int, int]
 def get_local_version(file: str | int) -> LocalVersion:
     status = os.stat(file)
     return status.st_ino, status.st_size, status.st_ctime_ns
-
-
-def check_links_are_expanded(sources: list[str], directories: set[str]) -> None:
-    """fsspec's walk does not enter a link to a directory, and `put_file` takes it for an empty one."""
-    parents = set(map(os.path.dirname, sources))
-    for directory in sorted(directories - parents):
-        if os.path.islink(directory) and os.listdir(directory):
-            message = "put does not follow a symbolic link to a directory: upload the directory and the link separately"
-            raise RingcacheError(errno.EINVAL, message, directory)
 
 
 def upload_file(

@@ -83,7 +83,6 @@ class AtomicWriter(io.BufferedIOBase, Generic[_U]):
     # A bare `close` can be cleanup that nothing here recognizes, so the replaced version goes to the trash.
     _retains_replaced = False
     _check_first_write: Callable[[str, memoryview], None] | None = None
-    _on_stored: Callable[[str], None] | None = None
 
     def __init__(self, session: _U, path: str, *, autocommit: bool) -> None:
         self.path = path
@@ -285,8 +284,6 @@ class AtomicWriter(io.BufferedIOBase, Generic[_U]):
     def _store_and_finish(self, session: _U) -> None:
         self._store_object(session)
         self._session, self._is_stored = None, True
-        if self._on_stored is not None:
-            self._on_stored(self.path)
 
     def discard(self) -> None:
         """Close the file and leave the object unchanged."""

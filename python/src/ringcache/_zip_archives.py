@@ -1,12 +1,16 @@
 """Stores the archive of a `zip://member::ringcache://` URL with its last member. fsspec leaves it to a finalizer."""
 
+import errno
+import functools
 import sys
+import traceback
 import weakref
 from typing import Any
 
 from fsspec.core import OpenFile, OpenFiles
 from fsspec.implementations.zip import ZipFileSystem
 
+from ._errors import RingcacheError
 from ._modes import is_read_only
 from ._writer import AtomicWriter, CompressedWriter
 
@@ -35,8 +39,33 @@ def _end_with_last_member(archive: Any, paths: set[str]) -> None:
     archive._open = open_member
 
 
+def _adapt_archive_of_pandas(archive: Any) -> None:
+    """`to_parquet` creates the archive of its URL with `url_to_fs`, and returns without closing it."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if (frame.f_globals.get("__name__"), frame.f_code.co_name) == ("pandas.io.parquet", "_get_path_or_handle"):
+            url, mode = str(frame.f_locals["path"]), frame.f_locals["mode"]
+            if is_read_only(mode):
+                return
+            if frame.f_locals["is_dir"]:
+                archive.zip.close()
+                archive.fo.discard()
+                message = "pandas never closes the archive of a partitioned table: pass a zip file system, and close it"
+                raise RingcacheError(errno.ENOTSUP, message, url)
+            _end_with_last_member(archive, {archive._strip_protocol(url.partition("::")[0])})
+            return
+
+
 def adapt_zip_archives() -> None:
-    """Only an archive that `fsspec.open` or `open_files` has created changes. Its members are all in one OpenFiles."""
+    """Only an archive that `open_files` or pandas has created changes, because all of its members are known."""
+    initialize_archive = ZipFileSystem.__init__
+
+    @functools.wraps(initialize_archive)
+    def initialize_and_adapt_archive(archive: Any, *arguments: Any, **options: Any) -> None:
+        initialize_archive(archive, *arguments, **options)
+        if isinstance(archive.of, OpenFile) and isinstance(archive.fo, AtomicWriter):
+            _adapt_archive_of_pandas(archive)
+
+    ZipFileSystem.__init__ = initialize_and_adapt_archive
     initialize = OpenFiles.__init__
 
     def initialize_and_adapt(open_files: Any, *arguments: Any, **options: Any) -> None:

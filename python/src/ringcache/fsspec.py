@@ -24,10 +24,12 @@ from ._batches import call_in_batches
 from ._client import Client
 from ._compression import adapt_codecs
 from ._directory_wrapper import adapt_directory_wrapper
-from ._duckdb import check_duckdb_output, is_called_by_duckdb
-from ._empty_directories import EmptyDirectories
+from ._duckdb import check_duckdb_output, check_duckdb_path, is_called_by_duckdb, record_listing
 from ._errors import new_rewritten_marker_error, unwrap_result
+from ._lightning import adapt_lightning
+from ._literal_paths import expand_sources, plan_transfer
 from ._local_cache import adapt_local_caches
+from ._local_walk import check_files_are_planned, list_selected_paths
 from ._mapper import adapt_mapper
 from ._modes import get_binary_mode, get_transfer_mode
 from ._open_files import adapt_open_files
@@ -45,16 +47,15 @@ from ._reader import FileReader
 from ._spooled_writer import SpooledWriter
 from ._transaction import MarkerLastTransaction, add_to_transaction, check_transaction
 from ._types import Entry, Range, Version, strip_scheme
-from ._upload import LocalVersion, check_links_are_expanded, get_local_version, upload_file
+from ._upload import LocalVersion, get_local_version, upload_file
 from ._walk import raise_unless_absent, walk_tree
 from ._writer import AtomicWriter, TextWriter
 from ._zip_archives import adapt_zip_archives
 
 __all__ = ["RingcacheFileSystem"]
 
-# fsspec has one instance per thread, so the instances share these.
+# fsspec has one instance per thread, so the instances share this.
 _range_history = RangeHistory()
-_empty_directories: dict[object, EmptyDirectories] = {}  # by sidecar
 
 _MAX_LISTING_COUNT = 4
 # For this many seconds after a stat, a rewrite of a commit marker can get the same Last-Modified.
@@ -101,7 +102,6 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if options.pop("anon", False):  # pandas tries this after a PermissionError.
             raise PermissionError(errno.EACCES, "anon is True, but the cluster needs an access key with a grant")
         self.client = Client(endpoints, **options)
-        self._empty_directories = _empty_directories.setdefault(self.client._sidecar, EmptyDirectories())
         self._open_transactions: list[MarkerLastTransaction] = []  # Each later one is a signal handler's.
 
     @property
@@ -121,20 +121,14 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if "/" in path:
             with contextlib.suppress(FileNotFoundError):
                 return _describe_entry(path, self.client.stat(path))
-        is_empty = path and not list(self.client.list_entries(path + "/", delimiter="/", limit=1))
-        if is_empty and "/" in path and path not in self._empty_directories:
+        if path and not list(self.client.list_entries(path + "/", delimiter="/", limit=1)) and "/" in path:
+            check_duckdb_path(path)
             raise _new_error(errno.ENOENT, path)
         return _describe_entry(path, None)
 
     def makedirs(self, path: str, exist_ok: bool = False) -> None:
-        """Until it has a file, the directory exists only in this process."""
-        self._empty_directories.add(self._strip_protocol(path))
-
-    def mkdir(self, path: str, create_parents: bool = True, **_: Any) -> None:
-        self.makedirs(path)
-
-    def rmdir(self, path: str) -> None:
-        self._empty_directories.remove_trees([self._strip_protocol(path)])
+        """Store nothing: fsspec makes the parent directory of each file that it writes, even in a transaction."""
+        adapt_lightning(RingcacheFileSystem)
 
     def _find_info(self, path: str) -> _Info:
         try:
@@ -170,15 +164,15 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 yield entry
 
     def ls(self, path: str, detail: bool = True, **_: Any) -> list[Any]:
-        path = self._strip_protocol(path)
+        path, is_url = self._strip_protocol(path), "://" in str(path)
+        check_duckdb_path(path)
+        record_listing(path if is_url else None)
         if not path:
             infos = [_describe_entry(bucket, None) for bucket in self.client.list_buckets()]
         elif entries := list(self._list_children(path + "/")):
             infos = [_describe_entry(*entry) for entry in entries if entry.path.rstrip("/") != path]
         else:
-            infos = [info for info in [self.info(path)] if info["type"] == "file"] if "/" in path else []
-        unstored = self._empty_directories.list_children(path).difference(info["name"] for info in infos)
-        infos += [_describe_entry(name, None) for name in sorted(unstored)]
+            infos = [_describe_entry(path, self.client.stat(path))] if "/" in path else []
         return infos if detail else [info["name"] for info in infos]
 
     def walk(self, path: str, *arguments: Any, **options: Any) -> Iterator[tuple[str, Any, Any]]:
@@ -201,6 +195,11 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if not infos and (info := self._find_info(path)) and (withdirs or info["type"] == "file"):
             infos[path] = info
         return dict(sorted(infos.items())) if detail else sorted(infos)
+
+    def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> Any:
+        if options.get("assume_literal"):
+            return super().expand_path(path, recursive, maxdepth, **options)
+        return expand_sources(self, path, recursive, maxdepth, **options)
 
     def open(
         self,
@@ -248,13 +247,9 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if "x" in mode and self.isfile(path):
             raise _new_error(errno.EEXIST, path)
         _range_history.record_write(self._get_history_key(path))
-        writer: AtomicWriter[Any]
-        if mode in ("wb", "xb"):
-            writer = self.client._start_write(path, {}, exclusive=mode == "xb", autocommit=autocommit)
-        else:
-            writer = SpooledWriter(self.client, path, mode, autocommit=autocommit)
-        writer._on_stored = self._empty_directories.record_file
-        return writer
+        if mode not in ("wb", "xb"):
+            return SpooledWriter(self.client, path, mode, autocommit=autocommit)
+        return self.client._start_write(path, {}, exclusive=mode == "xb", autocommit=autocommit)
 
     def _get_history_key(self, path: str) -> tuple[object, str]:
         return self.client._sidecar, path
@@ -386,8 +381,7 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 raise_unless_absent(version)
                 absent.append(path)
         buckets = {path for path in paths if "/" not in path and self.isdir(path)}
-        unstored = (path for path in absent if path in self._empty_directories)
-        return buckets.union(self.client._find_nonempty_directories(absent), unstored)
+        return buckets.union(self.client._find_nonempty_directories(absent))
 
     def _get_listed_prefixes(self, sources: Any, destinations: Any, recursive: bool) -> tuple[str, ...]:
         """Return the directories under which a transfer finds its sources by a listing."""
@@ -449,7 +443,9 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
     ) -> tuple[_Pairs, set[str], _Markers]:
         """Return the pairs of objects, the sources that are directories, and the versions of listed commit markers."""
         prefixes = self._get_listed_prefixes(path1, path2, recursive)
-        plan = functools.partial(super().copy, path1, path2, recursive=recursive, maxdepth=maxdepth)
+        plan = functools.partial(
+            plan_transfer, super().copy, self, path1, self, path2, recursive=recursive, maxdepth=maxdepth
+        )
         pairs, listed_markers = self._list_pairs(plan, prefixes, can_omit_markers=can_omit_markers)
         directories = self._find_directories([source for source, _ in pairs])
         if recursive and are_lists(path1, path2):
@@ -481,8 +477,6 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         skip_absent = recursive if on_error is None else on_error != "raise"
         pairs, _directories, markers = self._plan_copy(path1, path2, recursive, maxdepth, can_omit_markers=True)
         self.client._copy_pairs(pairs, markers, skip_absent=skip_absent)
-        for _source, destination in pairs:
-            self._empty_directories.record_file(destination)
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         """Copy as `copy` does, and then delete exactly the versions that were copied."""
@@ -492,15 +486,12 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             return
         if isinstance(source, str) and isinstance(destination, str) and destination.startswith(source + "/"):
             raise OSError(errno.EINVAL, f"the destination {destination!r} is inside the source", source)
-        if isinstance(source, str) and not recursive and not glob.has_magic(source) and self.isdir(source):
+        if isinstance(source, str) and not recursive and self.isdir(source):
             raise _new_error(errno.EISDIR, source)
         pairs, directories, markers = self._plan_copy(path1, path2, recursive, maxdepth, can_omit_markers=False)
         if directories and (not recursive or isinstance(destination, list)):  # Their files are not among the pairs.
             raise _new_error(errno.EISDIR, min(directories))
         self.client._move_pairs(omit_unmoved_pairs(pairs), markers)
-        self._empty_directories.remove_trees(directories)
-        for _source, destination in pairs:
-            self._empty_directories.record_file(destination)
 
     def _order_transfer(
         self, pairs: _Pairs, names: _Pairs, directories: set[str], *, is_listed: bool
@@ -523,7 +514,17 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         **options: Any,
     ) -> None:
         rpath, lpath = convert_path_lists(rpath, lpath)
-        plan = functools.partial(super().get, rpath, lpath, recursive=recursive, maxdepth=maxdepth, **options)
+        plan = functools.partial(
+            plan_transfer,
+            super().get,
+            self,
+            rpath,
+            LocalFileSystem(),
+            lpath,
+            recursive=recursive,
+            maxdepth=maxdepth,
+            **options,
+        )
         pairs, markers = self._list_pairs(
             plan, self._get_listed_prefixes(rpath, lpath, recursive), can_omit_markers=True
         )
@@ -562,17 +563,27 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         **options: Any,
     ) -> None:
         lpath, rpath = convert_path_lists(lpath, rpath)
-        plan = functools.partial(super().put, lpath, rpath, recursive=recursive, maxdepth=maxdepth, **options)
+        plan = functools.partial(
+            plan_transfer,
+            super().put,
+            LocalFileSystem(),
+            lpath,
+            self,
+            rpath,
+            recursive=recursive,
+            maxdepth=maxdepth,
+            **options,
+        )
         is_walked = not are_lists(lpath, rpath) and (
             recursive or any(glob.has_magic(str(path)) for path in (lpath if isinstance(lpath, list) else [lpath]))
         )
+        selected_paths = list_selected_paths(lpath, recursive, maxdepth) if is_walked else []
         pairs, markers = self._list_local_pairs(plan, is_listed=is_walked)
+        check_files_are_planned(selected_paths, (source for source, _ in pairs))
         names = [(os.path.abspath(source), destination) for source, destination in pairs]
         directories = {source for source, _ in names if os.path.isdir(source)}
         if recursive and are_lists(lpath, rpath):
             check_directories_are_expanded(LocalFileSystem(), lpath, directories)
-        elif recursive:
-            check_links_are_expanded([source for source, _ in names], directories)
         ordered = self._order_transfer(pairs, names, directories, is_listed=not are_lists(lpath, rpath))
         with report_partial_outcome():
             super().put(*ordered, callback=callback, listed_markers=markers, **options)
@@ -592,7 +603,6 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             raise _new_error(errno.EISDIR, names[0])
         paths = (name + "/" if name in directories else name for name in names if "/" in name)
         self.client._delete_paths(paths, permanent=permanent)
-        self._empty_directories.remove_trees(directories if recursive else ())
 
 
 adapt_directory_wrapper(RingcacheFileSystem)
