@@ -2,7 +2,9 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -12,6 +14,8 @@ import (
 	"github.com/loxbridge/ringcache/internal/config"
 	"github.com/loxbridge/ringcache/internal/transfer"
 )
+
+var urlPattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*://`)
 
 // isStandardOutput reports whether name, such as /dev/stdout, is the file that the summary would be printed to.
 func isStandardOutput(name string) bool {
@@ -35,6 +39,11 @@ func newCpCommand() *cobra.Command {
 		"do not sync the sources first, and so possibly miss recent direct writes")
 	parallelism := addParallelFlag(command)
 	return runWithClient(command, func(c *client.Client, arguments []string) error {
+		for _, argument := range arguments {
+			if urlPattern.MatchString(argument) && !config.IsRemotePath(argument) {
+				return fmt.Errorf("%q has an unknown scheme: expected s3://BUCKET/KEY or a local path", argument)
+			}
+		}
 		sources, destination := arguments[:len(arguments)-1], arguments[len(arguments)-1]
 		switch {
 		case *isRecursive && slices.Contains(arguments, "-"):

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -29,12 +30,14 @@ func (b *Batch) submitDownloads(source object.Path, destination string, options 
 		}
 		pair := Pair{path, toLocalPath(strings.TrimSuffix(directory, "/") + "/" + name)}
 		b.planCopy(pair, config.FormatRemotePath(path), version.Size, func(progress *progressCounter) error {
+			write := b.writeCurrentVersion
 			if options.IsRecursive && b.order.GetStage(pair.Destination) > 0 {
+				write = b.writeListedMarker
 				if _, err := checkListedMarker(b.ctx, b.client, path, version, options.IsCached); err != nil {
 					return err
 				}
 			}
-			return b.download(path, version, root, name, progress)
+			return downloadFile(path, version, root, name, func(file *os.File) error { return write(path, version, file, progress) })
 		})
 		return nil
 	}
@@ -62,15 +65,14 @@ func (b *Batch) submitDownloads(source object.Path, destination string, options 
 		})
 		return nil
 	}
-	return submit(filepath.Dir(destination), filepath.Base(destination), source, version)
+	directory, name := filepath.Split(destination) // Dir would resolve LINK/.. as text.
+	return submit(cmp.Or(directory, "."), name, source, version)
 }
 
-// download writes an object to name under root, through a temporary file. It refuses a name that the file system would
-// resolve to another one, or that is a symbolic link, and root refuses a linked directory outside it. The file is durable at
+// downloadFile writes an object to name under root, through a temporary file. It refuses a name that the file system would
+// resolve to another one, or that has a symbolic link as a segment. The file is durable at
 // the return, since the caller may delete the source or write a commit marker next.
-func (b *Batch) download(
-	path object.Path, version object.Fingerprint, root *os.Root, name string, progress *progressCounter,
-) error {
+func downloadFile(path object.Path, version object.Fingerprint, root *os.Root, name string, write func(*os.File) error) error {
 	isMarker := strings.HasSuffix(string(path), "/") && version.Size == 0
 	if isMarker && name == "" {
 		return nil
@@ -80,21 +82,29 @@ func (b *Batch) download(
 	if !filepath.IsLocal(name) || filepath.Clean(name) != name || name == "." {
 		return errors.New(`the key has an empty, "." or ".." segment, so no file has its name`)
 	}
+	replaced, err := statWithoutLinks(root, name)
+	if err != nil {
+		return err
+	}
 	if isMarker {
 		return root.MkdirAll(name, 0o777)
 	}
 	if err := root.MkdirAll(filepath.Dir(name), 0o777); err != nil {
 		return err
 	}
-	if info, err := root.Lstat(name); err == nil && info.Mode()&os.ModeSymlink != 0 {
-		return fmt.Errorf("the destination %q is a symbolic link: remove it, or name its target", filepath.Join(root.Name(), name))
+	mode := os.FileMode(0o666)
+	if replaced != nil {
+		mode = 0o600
 	}
 	temporaryName := filepath.Join(filepath.Dir(name), ".ringcache-"+rand.Text())
-	file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
-	if err = b.writeCurrentVersion(path, version, file, progress); err == nil {
+	if replaced != nil {
+		copyPermissions(file, replaced)
+	}
+	if err = write(file); err == nil {
 		err = syncFile(file)
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
@@ -109,6 +119,36 @@ func (b *Batch) download(
 		return err
 	}
 	return errors.Join(syncFile(directory), directory.Close())
+}
+
+// statWithoutLinks returns nil for an absent name, and an error if one of its segments is a symbolic link.
+func statWithoutLinks(root *os.Root, name string) (info os.FileInfo, err error) {
+	ancestor := ""
+	for segment := range strings.SplitSeq(name, "/") {
+		ancestor = filepath.Join(ancestor, segment)
+		switch info, err = root.Lstat(ancestor); {
+		case errors.Is(err, os.ErrNotExist):
+			return nil, nil
+		case err != nil:
+			return nil, err
+		case info.Mode()&os.ModeSymlink != 0:
+			return nil, fmt.Errorf("the destination %q is a symbolic link: remove it, or name its target",
+				strings.TrimSuffix(root.Name(), "/")+"/"+ancestor)
+		}
+	}
+	return info, nil
+}
+
+// copyPermissions gives a private file the owner, group and mode of replaced, as far as the process and the file system
+// can. A failure leaves it less accessible.
+func copyPermissions(file *os.File, replaced os.FileInfo) {
+	mode := replaced.Mode().Perm()
+	if status, ok := replaced.Sys().(*syscall.Stat_t); ok {
+		if file.Chown(int(status.Uid), int(status.Gid)) != nil && file.Chown(-1, int(status.Gid)) != nil {
+			mode &= 0o707 | mode<<3 // Another group gets no more than all others.
+		}
+	}
+	_ = file.Chmod(mode)
 }
 
 // syncFile is File.Sync, but succeeds on a file system that has no fsync for this type of file, as some have none for directories.
@@ -135,6 +175,15 @@ func (b *Batch) writeCurrentVersion(
 			return err
 		}
 	}
+}
+
+// writeListedMarker takes no later version, which could publish files that the listing lacks.
+func (b *Batch) writeListedMarker(path object.Path, listed object.Fingerprint, file *os.File, progress *progressCounter) error {
+	err := b.writeVersion(path, listed, file, progress)
+	if errors.Is(err, object.ErrVersionChanged) {
+		return errMarkerRewritten
+	}
+	return err
 }
 
 func (b *Batch) writeVersion(path object.Path, version object.Fingerprint, output io.Writer, progress *progressCounter) error {

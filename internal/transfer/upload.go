@@ -24,7 +24,7 @@ func (b *Batch) submitUploads(source string, destination object.Path, isRecursiv
 			return errors.New("standard input has no name: the destination needs a key that does not end in a slash")
 		}
 		b.planCopy(Pair{"-", destination}, source, 0, func(progress *progressCounter) error {
-			return b.upload(os.Stdin, destination, progress)
+			return b.upload(os.Stdin, destination, nil, progress)
 		})
 		return nil
 	}
@@ -33,49 +33,99 @@ func (b *Batch) submitUploads(source string, destination object.Path, isRecursiv
 	case err != nil:
 		return err
 	case !info.IsDir():
-		b.submitUpload(source, info.Size(), completePath(destination, filepath.Base(source)))
+		b.submitUpload(source, info.Size(), completePath(destination, filepath.Base(source)), nil)
 		return nil
 	case !isRecursive:
 		return errIsDirectory
 	}
-	// The trailing separator makes WalkDir follow a source that is a symbolic link.
-	return filepath.WalkDir(source+"/", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
-			err = b.submitTreeUpload(source, name, config.ToDirectory(destination))
+	// WalkDir does not follow a root that is a symbolic link, and resolves LINK/.. as text.
+	root, err := filepath.EvalSymlinks(source)
+	if err != nil {
+		return err
+	}
+	return b.submitTreeUploads(root, config.ToDirectory(destination))
+}
+
+// walkFiles calls visit for each entry under root that is no directory, and for each directory that it cannot list.
+func (b *Batch) walkFiles(root string, destination object.Path, visit func(name string, path object.Path, err error)) error {
+	return filepath.WalkDir(root, func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() {
+			relativeName, relativeErr := filepath.Rel(root, name)
+			visit(name, destination+object.Path(relativeName), cmp.Or(err, relativeErr))
 		}
-		b.reportFailure(name, err)
 		return b.ctx.Err()
 	})
 }
 
-func (b *Batch) submitTreeUpload(root, name string, destination object.Path) error {
-	info, err := os.Stat(name)
+// submitTreeUploads uploads only the commit markers of a first walk, in their versions at that time, as walkCopySources does.
+func (b *Batch) submitTreeUploads(root string, destination object.Path) error {
+	markerInfos, markers := map[object.Path]fs.FileInfo{}, map[object.Path]object.Fingerprint{}
+	var firstErr error // of the first walk, which may then lack a marker
+	err := b.walkFiles(root, destination, func(name string, path object.Path, err error) {
+		if err == nil && b.order.GetStage(path) > 0 {
+			var info fs.FileInfo
+			if info, err = os.Stat(name); err == nil {
+				markerInfos[path], markers[path] = info, getLocalFingerprint(info)
+			}
+		}
+		firstErr = cmp.Or(firstErr, err)
+	})
 	if err != nil {
 		return err
 	}
-	if !info.Mode().IsRegular() {
-		return errors.New("not a regular file or a symbolic link to one")
-	}
-	relativeName, err := filepath.Rel(root, name)
-	if err == nil {
-		b.submitUpload(name, info.Size(), destination+object.Path(relativeName))
-	}
-	return err
+	return b.walkFiles(root, destination, func(name string, path object.Path, err error) {
+		info, statErr := os.Stat(name)
+		switch listed := markerInfos[path]; {
+		case err != nil || statErr != nil:
+			b.reportFailure(name, cmp.Or(err, statErr))
+		case !info.Mode().IsRegular():
+			b.reportFailure(name, errors.New("not a regular file or a symbolic link to one"))
+		case listed != nil || b.order.GetStage(path) == 0:
+			b.submitUpload(name, info.Size(), path, listed)
+		case firstErr != nil:
+			b.reportFailure(name, firstErr)
+		case b.hasPublishingMarker(markers, path, getLocalFingerprint(info)):
+			b.reportFailure(name, errMarkerRewritten)
+		}
+	})
 }
 
-func (b *Batch) submitUpload(name string, size int64, destination object.Path) {
+func getLocalFingerprint(info fs.FileInfo) object.Fingerprint {
+	return object.Fingerprint{Size: info.Size(), LastModified: info.ModTime().Unix()}
+}
+
+// submitUpload stores the file only in the version listed, unless that is nil.
+func (b *Batch) submitUpload(name string, size int64, destination object.Path, listed fs.FileInfo) {
 	b.planCopy(Pair{toLocalPath(name), destination}, name, size, func(progress *progressCounter) error {
 		file, err := os.Open(name)
 		if err != nil {
 			return err
 		}
 		defer file.Close()
-		return b.upload(file, destination, progress)
+		return b.upload(file, destination, listed, progress)
 	})
 }
 
-func (b *Batch) upload(file *os.File, destination object.Path, progress *progressCounter) error {
+// versionChecker is an empty reader that fails unless file is in the version listed.
+type versionChecker struct {
+	file   *os.File
+	listed fs.FileInfo
+}
+
+// Read returns io.EOF for the version listed.
+func (c versionChecker) Read([]byte) (int, error) {
+	info, err := c.file.Stat()
+	if err == nil && (!os.SameFile(info, c.listed) || info.Size() != c.listed.Size() || !info.ModTime().Equal(c.listed.ModTime())) {
+		err = errMarkerRewritten
+	}
+	return 0, cmp.Or(err, io.EOF)
+}
+
+func (b *Batch) upload(file *os.File, destination object.Path, listed fs.FileInfo, progress *progressCounter) error {
 	source := io.TeeReader(newInterruptibleReader(b.ctx, file), progress)
+	if listed != nil {
+		source = io.MultiReader(source, versionChecker{file, listed})
+	}
 	status, err := file.Stat()
 	if err != nil {
 		return err
