@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import multiprocessing
+import resource
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -387,3 +388,16 @@ def test_open_file_of_another_thread_discards_no_closed_file_of_other_threads(cl
     with pytest.raises(ValueError, match="its transaction has ended"):
         file.close()
     assert list_stored_names(client, directory) == {"report"}
+
+
+def test_transaction_has_more_files_than_descriptors(client, file_system, directory):
+    file_system.exists(directory)
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (1024, limits[1]))
+    try:
+        with file_system.transaction:
+            for index in range(1100):
+                file_system.pipe(f"{directory}/part-{index}", b"rows")
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    assert len(list_stored_names(client, directory)) == 1100

@@ -68,7 +68,7 @@ def test_reader_that_starts_over_is_not_refused(client, file_system, path, read_
     client.write(path, b"longer chunk, new index")
     assert (read_range(-9), read_range(1, 9)) == (b"new index", b"onger ch")
     file_system.pipe(path, b"own write of this thread")
-    assert read_range(4, 9) == b"write"
+    assert (read_range(-6), read_range(4, 9)) == (b"thread", b"write")
     client.write(path, b"whole")
     assert file_system.cat_file(path) == b"whole"
 
@@ -164,3 +164,44 @@ def test_two_readers_in_one_process_do_not_combine_versions(client, file_system,
     file_system.cat_file(path, -9)  # by the second reader
     with contextlib.suppress(ringcache.VersionChangedError):
         assert (first_index, file_system.cat_file(path, 1, 9)) == (b"old index", b"ld chunk")
+
+
+def test_index_is_outdated_by_own_overwrite(file_system, directory):
+    path = directory + "/shard"
+    file_system.pipe(path, b"1" * 100 + b"index")
+    file_system.cat_file(path, -5)
+    file_system.pipe(path, b"2" * 200 + b"index")
+    with pytest.raises(ringcache.VersionChangedError):
+        file_system.cat_file(path, 10, 20)
+
+
+def test_range_up_to_end_does_not_restart_read_of_header(client, file_system, directory):
+    path = directory + "/array"
+    client.write(path, b"v1" + b"1" * 100)
+    with file_system.open(path) as file:
+        file.read(2)
+    client.write(path, b"v2" + b"2" * 100)
+    with file_system.open(path) as file:
+        file.seek(2)
+        with pytest.raises(ringcache.VersionChangedError):
+            file.read(100)
+
+
+def test_own_append_keeps_the_index_of_its_base(file_system, path, read_range):
+    read_range(0, 3)
+    file_system.pipe(path, b", appended", mode="append")
+    assert read_range(22, 25) == b"app"
+
+
+def test_own_append_to_another_version_outdates_the_index(client, file_system, path, read_range):
+    read_range(0, 3)
+    client.write(path, b"new chunk, new index")
+    file_system.pipe(path, b", appended", mode="append")
+    with pytest.raises(ringcache.VersionChangedError):
+        read_range(4, 9)
+
+
+def test_open_file_can_start_over_from_the_end(client, file_system, path):
+    file_system.head(path, 3)
+    client.write(path, b"new chunk, new index")
+    assert read_open_file(file_system, path, -9) == b"new index"

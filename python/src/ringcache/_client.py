@@ -244,9 +244,13 @@ class Client:
         """With `base`, only that version is replaced, and its metadata is kept in place of `attributes`."""
         headers = [encode_text(text) for header in attributes.items() for text in header]
         request = [b"create", encode_path(path), encode_flag(exclusive), *headers]
-        session = self._sidecar.acquire_session()
-        session.call([b"update", encode_path(path), encode_version(base)] if base else request, path)
-        return FileWriter(session, path, autocommit=autocommit)
+
+        def start_session() -> Session:
+            session = self._sidecar.acquire_session()
+            session.call([b"update", encode_path(path), encode_version(base)] if base else request, path)
+            return session
+
+        return FileWriter(start_session, path, autocommit=autocommit)
 
     def write(self, path: str, data: bytes | bytearray | memoryview, *, exclusive: bool = False) -> None:
         """Store `data`. When this returns, the store holds it and every client sees it."""

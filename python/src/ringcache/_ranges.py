@@ -79,7 +79,8 @@ class RangeHistory:
         if (record := self._records.get(key)) and record.etag != version.etag:
             self._records.pop(key, None)
 
-    def record_write(self, key: Hashable) -> None:
-        """A thread that overwrites a file has finished its own read of it."""
-        if (record := self._records.get(key)) and record.thread_id == threading.get_ident():
+    def record_append(self, key: Hashable, base: Version) -> None:
+        """A thread's own append keeps the bytes that it has read of `base`. Any other write outdates its index."""
+        record = self._records.get(key)
+        if record and (record.etag, record.thread_id) == (base.etag, threading.get_ident()):
             self._records.pop(key, None)

@@ -111,8 +111,8 @@ class FileReader(io.BufferedIOBase):
         # This is at _offset. A call takes it, and puts it back only after a success: a BufferedReader that raises has
         # consumed bytes, and one that another thread uses during a fork stays locked.
         self._buffered: io.BufferedReader[_RawReader] | None = None
-        self._is_wrapped = self._needs_seek = False
-        self._check_first_read: Callable[[Range], None] | None = None
+        self._is_wrapped = self._needs_seek = self._has_sought_end = False
+        self._check_first_read: Callable[[Range, bool], None] | None = None
         _readers.add(self)
 
     def readable(self) -> bool:
@@ -140,7 +140,8 @@ class FileReader(io.BufferedIOBase):
                 raise OSError(errno.EIO, "an earlier read has failed: seek, or open the file again", self.path)
             start, self._needs_seek = self._offset, self._is_wrapped
             if self._check_first_read is not None and length != 0:
-                self._check_first_read(Range(self.path, start, None if length is None or length < 0 else length))
+                read = Range(self.path, start, None if length is None or length < 0 else length)
+                self._check_first_read(read, self._has_sought_end)
                 self._check_first_read = None
             buffered = self._take_buffered()
             buffered.raw.expected_end = self.size if length is None or length < 0 else start + length
@@ -183,6 +184,7 @@ class FileReader(io.BufferedIOBase):
             self._check_open()
             buffered = self._take_buffered()
             self._offset, self._buffered, self._needs_seek = buffered.seek(offset, whence), buffered, False
+            self._has_sought_end |= whence == io.SEEK_END
             return self._offset
 
     def close(self) -> None:

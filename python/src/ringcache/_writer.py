@@ -302,9 +302,18 @@ class FileWriter(AtomicWriter[Session]):
     After a failed call, every `write`, `close` and `commit` raises.
     """
 
-    def __init__(self, session: Session, path: str, *, autocommit: bool) -> None:
+    def __init__(self, start_session: Callable[[], Session], path: str, *, autocommit: bool) -> None:
         self._buffer, self._unread_response_count = bytearray(), 0
-        super().__init__(session, path, autocommit=autocommit)
+        self._start_session, self._is_suspended = start_session, False
+        super().__init__(start_session(), path, autocommit=autocommit)
+
+    def _close_normally(self) -> None:
+        """While a file waits for its commit, it needs no descriptor if all of its bytes are in the buffer."""
+        with self._lock:
+            super()._close_normally()
+            if self._session is not None and self._is_unfinished() and self._offset == len(self._buffer):
+                self._is_suspended = True
+                self._session.close()
 
     def _write_bytes(self, session: Session, view: memoryview) -> None:
         if len(view) < _MIN_UNBUFFERED_SIZE:
@@ -333,6 +342,8 @@ class FileWriter(AtomicWriter[Session]):
         self._buffer.clear()
 
     def _store_object(self, session: Session) -> None:
+        if self._is_suspended and self._is_unfinished():
+            session = self._session = self._start_session()
         self._send_buffer(session)
         self._receive_responses(session, kept_count=0)
         session.call([b"commit", encode_flag(self._retains_replaced)], self.path)

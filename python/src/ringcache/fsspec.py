@@ -42,7 +42,7 @@ from ._path_lists import (
     get_output_name,
     omit_unmoved_pairs,
 )
-from ._ranges import FILE_BOUNDARIES, FILE_END, RangeHistory, get_positions, new_mixed_versions_error
+from ._ranges import FILE_END, RangeHistory, get_positions, new_mixed_versions_error
 from ._reader import FileReader
 from ._spooled_writer import SpooledWriter
 from ._transaction import MarkerLastTransaction, add_to_transaction, check_transaction
@@ -246,19 +246,23 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             return file
         if "x" in mode and self.isfile(path):
             raise _new_error(errno.EEXIST, path)
-        _range_history.record_write(self._get_history_key(path))
-        if mode not in ("wb", "xb"):
-            return SpooledWriter(self.client, path, mode, autocommit=autocommit)
-        return self.client._start_write(path, {}, exclusive=mode == "xb", autocommit=autocommit)
+        if mode in ("wb", "xb"):
+            return self.client._start_write(path, {}, exclusive=mode == "xb", autocommit=autocommit)
+        writer = SpooledWriter(self.client, path, mode, autocommit=autocommit)
+        if mode == "ab" and writer._base is not None:
+            _range_history.record_append(self._get_history_key(path), writer._base)
+        return writer
 
     def _get_history_key(self, path: str) -> tuple[object, str]:
         return self.client._sidecar, path
 
-    def _check_first_read(self, version: Version, read: Range) -> None:
+    def _check_first_read(self, version: Version, read: Range, has_sought_end: bool) -> None:
         positions, key = get_positions(read, version.size), self._get_history_key(read.path)
+        # An old index can supply the offset of a range that ends at the end of the file.
+        is_restart = 0 in positions or (FILE_END in positions and has_sought_end)
         if read == Range(read.path):
             _range_history.discard_other_version(key, version)
-        elif not _range_history.admit_read(key, version, [positions], is_restart=bool(positions & FILE_BOUNDARIES)):
+        elif not _range_history.admit_read(key, version, [positions], is_restart=is_restart):
             raise new_mixed_versions_error(read.path)
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
@@ -459,8 +463,6 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 objects.append(pair)
             else:
                 raise_unless_absent(version)
-        for _, destination in objects:
-            _range_history.record_write(self._get_history_key(destination))
         return list(dict.fromkeys(objects)), directories, listed_markers
 
     def copy(
