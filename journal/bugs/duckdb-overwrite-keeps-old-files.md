@@ -12,6 +12,6 @@
 
 **Wrong guess.** The listed directory was first kept in a `threading.local`, and the test failed. A dictionary by thread ID works: a native thread gets a new Python state for each call.
 
-**Not tried.** `OVERWRITE` under `dir::`.
+**Also.** Under `dir::`, the first fix still kept the old files, because DuckDB joins relative names there. The wrapper now records its listing too.
 
 **Test.** `test_overwrite_of_a_directory_fails_unless_it_is_empty`, in `python/tests/test_duckdb.py`, failed without the fix.

@@ -77,3 +77,11 @@ def test_overwrite_of_a_directory_fails_unless_it_is_empty(connection, file_syst
     file_system.rm(directory, recursive=True)
     connection.execute(statement)
     assert connection.execute(f"SELECT count(*) FROM 'ringcache://{directory}/**/*.csv'").fetchall() == [(1000,)]
+
+
+def test_overwrite_fails_through_a_directory_file_system(connection, file_system, directory):
+    file_system.pipe(contents := {directory + "/table/data_1.csv": b"id\n-1\n"})
+    connection.register_filesystem(fsspec.filesystem("dir", path=directory, fs=file_system))
+    with pytest.raises(duckdb.Error, match="DuckDB cannot remove the files"):
+        connection.execute("COPY events TO 'dir://table' (PER_THREAD_OUTPUT, OVERWRITE)")
+    assert file_system.cat(directory, recursive=True) == contents

@@ -19,7 +19,7 @@ _EXPORT_SCRIPT_NAMES = ("schema.sql", "load.sql")
 _MAX_NATIVE_FRAME_COUNT = 64
 
 # By thread ID. A native thread loses its threading.local values between two calls.
-_listed_directories: dict[int, str | None] = {}
+_listed_directories: dict[int, tuple[str, str] | None] = {}
 
 
 class _SymbolInfo(ctypes.Structure):
@@ -62,14 +62,14 @@ def check_duckdb_output(path: str, first_bytes: memoryview) -> None:
         )
 
 
-def record_listing(directory: str | None) -> None:
-    """`directory` is None unless `ls` got a URL, as it does from DuckDB and not from `glob`."""
-    _listed_directories[threading.get_ident()] = directory
+def record_listing(directory: str | None, root: str = "") -> None:
+    """`directory` is relative to `root`, and None unless `ls` got a URL, as it does from DuckDB and not from `glob`."""
+    _listed_directories[threading.get_ident()] = (root, directory) if directory else None
 
 
 def check_duckdb_path(path: str) -> None:
     """For OVERWRITE, DuckDB joins a directory with the full paths from `ls`, and skips those that do not exist."""
-    directory = _listed_directories.get(threading.get_ident())
-    if directory and path.startswith(f"{directory}/{directory}/") and is_called_by_duckdb():
+    root, directory = _listed_directories.get(threading.get_ident()) or ("", "")
+    if directory and path.startswith(f"{root}{directory}/{directory}/") and is_called_by_duckdb():
         message = "DuckDB cannot remove the files of this directory for OVERWRITE: remove them first with rm"
-        raise RingcacheError(errno.ENOTSUP, message, directory)
+        raise RingcacheError(errno.ENOTSUP, message, root + directory)

@@ -59,6 +59,11 @@ def _query_target(method_name: str, cache: Any, path: str, **options: Any) -> An
     return getattr(cache.fs, method_name)(cache._strip_protocol(path), **options)
 
 
+def _call_target(method_name: str, cache: Any, *arguments: Any, **options: Any) -> Any:
+    """Through two caches, fsspec returns a method of the target's own class without binding it."""
+    return getattr(cache.fs, method_name)(*arguments, **options)
+
+
 def _get_files(cache: Any, rpath: Any, lpath: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
     """Only the `get` of this package's file system syncs a directory, and checks and orders its commit markers."""
     sources = rpath if isinstance(rpath, list | tuple) else [rpath]
@@ -81,6 +86,7 @@ _METHODS: dict[str, Callable[..., Any]] = {
     "cat_ranges": AbstractFileSystem.cat_ranges,
     "open_many": lambda _cache, open_files, **_: [open_file.open() for open_file in open_files],
     **{name: functools.partial(_query_target, name) for name in ("exists", "info", "isdir", "isfile")},
+    **{name: functools.partial(_call_target, name) for name in ("expand_path", "makedirs")},
     **dict.fromkeys(("download", "get"), _get_files),
 }
 
