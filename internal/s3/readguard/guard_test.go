@@ -546,9 +546,19 @@ func TestRecordAtTheOwner(t *testing.T) {
 func TestKnownIssues(t *testing.T) {
 	runScripts(t, false, map[string]string{
 		"a range after the loss of every record":       "direct 10, range 9 1, discover, takeover, endpoint 2, range 2 1?",
+		"a write between ranges without a HEAD":        "range 9 1, through 10, range 2 1?",
+		"a refused range that is retried for 5 s":      "head, range 9 1, through 10, range 2 1!, sleep 5, range 2 1?",
 		"a HEAD in the middle of a read":               "direct 10, range 9 1, discover, head, range 2 1?",
 		"a listed size at another endpoint":            "direct 12, list, discover, endpoint 2, range 0 10?",
 		"a round size after another process's listing": "direct 12, list, discover, connection 2, list, connection 1, range 0 10?",
+	})
+}
+
+// The deleted version is in the trash, but the move's destination has the previous one.
+func TestKnownIssueMoveAfterLostRecordsDeletesUnreadVersion(t *testing.T) {
+	runScripts(t, false, map[string]string{
+		"a delete after the loss of every record": "direct 10, get, takeover, endpoint 2, delete?",
+		"a delete by another program":             "direct 10, get, client b, delete?",
 	})
 }
 

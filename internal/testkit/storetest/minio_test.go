@@ -21,6 +21,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/store"
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
@@ -274,6 +275,10 @@ func TestClusterOnMinIO(t *testing.T) {
 		cached, direct := dialSessions(t, cluster)
 		direct.Put("d/out", "") // Without a probe, the store's client does not refuse such keys.
 		direct.Put("d/out/part", "content")
+		t.Run("KnownIssueListingOmitsAKey", func(t *testing.T) {
+			entries, err := cached.TryList(cached.NewListRequest("d/", ""))
+			knownissue.Check(t, err != nil || len(entries) == 2, "a listing has every key, or fails")
+		})
 		for _, s := range []storetest.Session{direct, cached} {
 			s.ExpectNames(s.NewListRequest("d/", ""), "d/out")
 			s.ExpectContent("d/out/part", "content")

@@ -13,6 +13,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 	"github.com/loxbridge/ringcache/internal/transfer"
@@ -74,5 +75,10 @@ func TestRewriteResetsACLAsTheStore(t *testing.T) {
 	mover := transfer.Mover{Client: clustertest.Dial(t, cluster), AllowUnconditionalDelete: true}
 	_, err = mover.Move(ctx, []transfer.Pair{{Source: direct.Path("source"), Destination: direct.Path("moved-by-cache")}})
 	clustertest.RequireNoError(t, err)
+	t.Run("KnownIssueMoveDropsACL", func(t *testing.T) {
+		acl, err := sdk.GetObjectAcl(ctx, &s3.GetObjectAclInput{Bucket: bucket, Key: new("moved-by-cache")})
+		clustertest.RequireNoError(t, err)
+		knownissue.Check(t, len(acl.Grants) == 2, "a move keeps the ACL, as a local rename keeps the permissions")
+	})
 	expectGrants("moved-by-cache", types.PermissionFullControl)
 }
