@@ -1,8 +1,8 @@
 # Assumptions that no check can replace
 
 Four known issues end as assumptions. Each section gives two runs that a worker cannot tell apart, in which opposite
-answers are right. No code can then be right in both, short of giving up what the cache is for. Their tests, which were marked as
-expected to fail, are deleted: they could never pass.
+answers are right. No code can then be right in both, short of giving up what the cache is for. Their tests were deleted at first,
+because they could never pass. They are marked as expected to fail again: [a bug without a fix is still open](bugs/open-bugs-without-tests.md).
 
 ## Statements
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net/http"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
@@ -26,7 +25,7 @@ const (
 )
 
 // ErrCopyFailed means that the store has refused a copy, and would refuse it again. The mutation was not sent.
-var ErrCopyFailed = &object.Error{Code: "TrashCopyFailed", Status: http.StatusForbidden, Message: "the version cannot be copied to the trash"}
+var ErrCopyFailed = object.ErrTrashCopyFailed
 
 // copyKey is equal for the requests that one copy can serve.
 type copyKey struct {
