@@ -83,6 +83,7 @@ def test_copies_are_listed_and_restored(cluster, client, directory):
     path = f"{directory}/a b é"
     for data in (b"first", b"second"):
         cluster.write_to_store(path, data)
+        client.sync(path)  # Another test's listing can have cached the absence, which makes the reason "missed".
         client.delete(path)
     entries = client.list_trash(f"s3://{directory}/")
     assert [(entry.path, entry.size, entry.reason) for entry in entries] == [(path, 5, "deleted"), (path, 6, "deleted")]
