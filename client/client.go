@@ -34,6 +34,9 @@ type Config struct {
 	GetToken func() (string, error)
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
+	// Reload, if it is not nil, is called before each connection, from any goroutine. The access key and TLS of its result replace those above.
+	// Once validity ends, further calls use new connections. That lets a running client change its key.
+	Reload func() (current Config, validity context.Context)
 	// ReadAheadBytes (default 128 MiB) is the memory that all sequential reads together hold ahead of their readers.
 	ReadAheadBytes int64
 	// RetryTimeout (default 30 s) is how long a request is sent again while its worker is unreachable, and how long Dial waits.
@@ -95,6 +98,13 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	dial := rpc.DialConfig{KeyID: config.AccessKeyID, Secret: config.SecretAccessKey, TLS: config.TLS}
 	if config.assumesRole() {
 		dial.Session = rpc.NewSession(config.Role, config.GetToken)
+	}
+	if config.Reload != nil {
+		dial.Reload = func(dial *rpc.DialConfig) context.Context {
+			current, validity := config.Reload()
+			dial.KeyID, dial.Secret, dial.TLS = current.AccessKeyID, current.SecretAccessKey, current.TLS
+			return validity
+		}
 	}
 	routes, err := router.Dial(ctx, config.Endpoints, router.Config{
 		Dial: dial, ReadAheadBytes: config.ReadAheadBytes, RetryTimeout: config.RetryTimeout, Zone: config.Zone,

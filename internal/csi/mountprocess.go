@@ -1,6 +1,8 @@
 package csi
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -33,10 +35,18 @@ type mountProcess struct {
 	logger     *slog.Logger
 	volume     volume
 	token      atomic.Pointer[string]
+	accepted   atomic.Pointer[acceptedRequest]
 	// stop is nil before the mount. stopped is closed once fuse.Serve has returned serveErr.
 	stop     context.CancelFunc
 	stopped  chan struct{}
 	serveErr error
+}
+
+// acceptedRequest is the request whose key and authority the mount uses. validity ends when another replaces it.
+type acceptedRequest struct {
+	request
+	validity context.Context
+	cancel   context.CancelFunc
 }
 
 // ServeMount answers the request on first. If that publishes a volume, it serves the volume until it is unpublished or ctx ends.
@@ -77,7 +87,7 @@ func ServeMount(ctx context.Context, directory StateDirectory, first *net.UnixCo
 		return nil
 	}
 	sendResponse(first, nil)
-	return p.serveRequests(listener)
+	return p.serveRequests(ctx, listener)
 }
 
 // lockDirectory excludes a process that an earlier plugin has started, and that is not listening yet.
@@ -96,7 +106,7 @@ func (p *mountProcess) lockDirectory() (*os.File, error) {
 	return lock, nil
 }
 
-func (p *mountProcess) dialCluster(ctx context.Context, r request) (*client.Client, error) {
+func (p *mountProcess) newClientConfig(r *request) client.Config {
 	config := client.Config{
 		Endpoints: r.Cluster.Endpoints, Zone: r.Cluster.Zone, Strict: p.volume.IsStrict, RetryTimeout: mountTimeout,
 		AccessKeyID: r.Credentials.AccessKeyID, SecretAccessKey: r.Credentials.SecretAccessKey,
@@ -112,7 +122,31 @@ func (p *mountProcess) dialCluster(ctx context.Context, r request) (*client.Clie
 			config.TLS.RootCAs.AppendCertsFromPEM(r.Cluster.AuthorityPEM)
 		}
 	}
-	return client.Dial(ctx, config)
+	return config
+}
+
+// updateCredentials makes the mount use the token, key and authority of r. It tries a changed key or authority
+// first, so that a wrong one does not end a working volume.
+func (p *mountProcess) updateCredentials(ctx context.Context, r request) error {
+	p.token.Store(&r.Credentials.Token)
+	previous := p.accepted.Load()
+	if r.Credentials.AccessKeyID == previous.Credentials.AccessKeyID && r.Credentials.SecretAccessKey == previous.Credentials.SecretAccessKey &&
+		bytes.Equal(r.Cluster.AuthorityPEM, previous.Cluster.AuthorityPEM) {
+		return nil
+	}
+	c, err := client.Dial(ctx, p.newClientConfig(&r))
+	if err != nil {
+		return toStatus(err)
+	}
+	p.acceptRequest(r)
+	return c.Close()
+}
+
+func (p *mountProcess) acceptRequest(r request) {
+	validity, cancel := context.WithCancel(context.Background())
+	if previous := p.accepted.Swap(&acceptedRequest{r, validity, cancel}); previous != nil {
+		previous.cancel()
+	}
 }
 
 func (p *mountProcess) mountVolume(ctx context.Context, r request) error {
@@ -121,7 +155,13 @@ func (p *mountProcess) mountVolume(ctx context.Context, r request) error {
 	if err := createMountPoint(p.directory.getMountPoint()); err != nil {
 		return err
 	}
-	c, err := p.dialCluster(ctx, r)
+	p.acceptRequest(r)
+	config := p.newClientConfig(&r)
+	config.Reload = func() (client.Config, context.Context) {
+		accepted := p.accepted.Load()
+		return p.newClientConfig(&accepted.request), accepted.validity
+	}
+	c, err := client.Dial(ctx, config)
 	if err != nil {
 		return toStatus(err)
 	}
@@ -168,7 +208,7 @@ func (p *mountProcess) bindTarget() error {
 	return bindUnlessBound(p.directory.getMountPoint(), p.targetPath, p.volume.IsReadOnly, p.logger)
 }
 
-func (p *mountProcess) serveRequests(listener *net.UnixListener) error {
+func (p *mountProcess) serveRequests(ctx context.Context, listener *net.UnixListener) error {
 	go func() {
 		<-p.stopped
 		listener.Close()
@@ -191,8 +231,7 @@ func (p *mountProcess) serveRequests(listener *net.UnixListener) error {
 		case *r.Volume != p.volume:
 			err = status.Errorf(codes.AlreadyExists, "%s is published with other settings", p.targetPath)
 		default:
-			p.token.Store(&r.Credentials.Token)
-			err = p.bindTarget()
+			err = cmp.Or(p.updateCredentials(ctx, r), p.bindTarget())
 		}
 		sendResponse(connection, err)
 	}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // A container's readOnly is a flag of its own copy of a mount, and CSI does not pass it to the plugin. A bind that propagates into
@@ -32,18 +34,54 @@ func replaceDeadMount(source, target string, device uint64, logger *slog.Logger)
 		return err
 	}
 	// An error would end this process, and with it the reads of every container.
-	if err := restoreWriteAccess(fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device))); err != nil {
+	if err := restoreWriteAccess(formatDevice(device)); err != nil {
 		logger.Error("the new mount stays read-only for some writers, until their pod is replaced", "error", err)
 	}
 	return nil
+}
+
+func formatDevice(device uint64) string {
+	return fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device))
+}
+
+// checkNoInnerMount fails if a bind over the dead mount with that device number would propagate over another mount, whose path
+// would then lead into the bucket. A dead mount resolves no name, so it gets no further inner mount after this check.
+func checkNoInnerMount(device uint64) error {
+	var innerMountPoint string
+	err := visitMountNamespaces(func(_ int, mounts []*procfs.MountInfo) error {
+		for _, dead := range mounts {
+			isPropagatedTo := dead.OptionalFields["master"] != "" || dead.OptionalFields["shared"] != ""
+			if dead.MajorMinorVer != formatDevice(device) || dead.Root != "/" || !isPropagatedTo {
+				continue
+			}
+			for _, inner := range mounts {
+				if inner.ParentID == dead.MountID && inner.MountPoint != dead.MountPoint {
+					innerMountPoint = mountPointUnescaper.Replace(inner.MountPoint)
+				}
+			}
+		}
+		return nil
+	})
+	if innerMountPoint != "" {
+		return status.Errorf(codes.FailedPrecondition,
+			"the volume's mount has died, and a new one would hide a container's mount at %q: restart the container", innerMountPoint)
+	}
+	return err
 }
 
 func setMountFlags(path string, flags uintptr) error {
 	return os.NewSyscallError("mount -o remount,bind", unix.Mount("", path, "", unix.MS_REMOUNT|unix.MS_BIND|flags, ""))
 }
 
-// restoreWriteAccess visits the mount namespace of every thread. The first is the node's, from which new containers copy.
 func restoreWriteAccess(majorMinor string) error {
+	return visitMountNamespaces(func(threadID int, mounts []*procfs.MountInfo) error {
+		return restoreCopies(threadID, mounts, majorMinor)
+	})
+}
+
+// visitMountNamespaces visits the mount namespace of every thread. The first is the node's, from which new containers copy.
+// After an error, it repeats the visit with the namespace's next thread.
+func visitMountNamespaces(visit func(threadID int, mounts []*procfs.MountInfo) error) error {
 	processes, err := procfs.AllProcs()
 	if err != nil {
 		return err
@@ -60,7 +98,7 @@ func restoreWriteAccess(majorMinor string) error {
 				continue
 			}
 			if mounts, err := procfs.GetProcMounts(thread.PID); err == nil {
-				results[view] = restoreCopies(thread.PID, mounts, majorMinor)
+				results[view] = visit(thread.PID, mounts)
 			} else if errors.Is(err, procfs.ErrFileParse) {
 				results[view] = err
 			}

@@ -43,8 +43,13 @@ func bindUnlessBound(source, target string, isReadOnly bool, logger *slog.Logger
 		return errors.New("the mount process is stopping")
 	case device == targetDevice:
 		return nil
-	case targetDevice != targetParentDevice && !isReadOnly:
-		return replaceDeadMount(rootPath, target, device, logger)
+	case targetDevice != targetParentDevice:
+		if err := checkNoInnerMount(targetDevice); err != nil {
+			return err
+		}
+		if !isReadOnly {
+			return replaceDeadMount(rootPath, target, device, logger)
+		}
 	}
 	return bindMount(rootPath, target)
 }

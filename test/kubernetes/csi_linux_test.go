@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/must"
 	"github.com/loxbridge/ringcache/internal/testkit/oidctest"
 	"github.com/loxbridge/ringcache/internal/testkit/storetest"
@@ -53,6 +54,9 @@ func TestCSI(t *testing.T) {
 	t.Run("WritesNeedTheHostsPIDNamespace", f.testWritesNeedTheHostsPIDNamespace)
 	t.Run("DeadMountStaysUntilItIsReplaced", f.testDeadMountStaysUntilItIsReplaced)
 	t.Run("NewMountKeepsEachContainersReadOnly", f.testNewMountKeepsEachContainersReadOnly)
+	t.Run("NewMountHidesNoInnerMount", f.testNewMountHidesNoInnerMount)
+	t.Run("KnownIssueSubPathStaysDead", f.testKnownIssueSubPathStaysDead)
+	t.Run("VolumeUsesTheLatestKey", f.testVolumeUsesTheLatestKey)
 	t.Run("RefusedVolumeLeavesNothing", f.testRefusedVolumeLeavesNothing)
 	t.Run("RoleUsesTheLatestToken", f.testRoleUsesTheLatestToken)
 }
@@ -190,6 +194,84 @@ func (f *fixture) testNewMountKeepsEachContainersReadOnly(t *testing.T) {
 	n.unpublish(request)
 }
 
+func (f *fixture) testNewMountHidesNoInnerMount(t *testing.T) {
+	f.dialStore(t).Put("outer/inner/stored", "content")
+	n := startNode(t, f.flags, hostPIDFlags)
+	for _, isReadOnly := range []bool{false, true} {
+		request := n.newRequest("outer", map[string]string{"path": "s3://sample/outer/"})
+		request.Readonly = isReadOnly
+		n.publish(request)
+		p := n.startPod(request)
+		p.expectOutput(`mount -t tmpfs scratch "$DATA/inner" && echo ok`, "ok")
+		n.killMountProcesses()
+		if _, err := n.NodePublishVolume(t.Context(), request); status.Code(err) != codes.FailedPrecondition {
+			t.Errorf("the replacement of a mount with an inner one got %v, expected FailedPrecondition", err)
+		}
+		p.expectOutput(`cat "$DATA/inner/stored"`, "not connected")
+		killContainer(p.shell)
+		n.publish(request)
+		p = n.startPod(request)
+		p.expectOutput(`cat "$DATA/inner/stored"`, "content")
+		killContainer(p.shell)
+		n.unpublish(request)
+	}
+}
+
+func (f *fixture) testKnownIssueSubPathStaysDead(t *testing.T) {
+	f.dialStore(t).Put("partial/directory/file", "content")
+	n := startNode(t, f.flags, hostPIDFlags)
+	request := n.newRequest("partial", map[string]string{"path": "s3://sample/partial/"})
+	n.publish(request)
+	p := n.startPod(request)
+	p.expectOutput(`mkdir "$DATA-part" && mount --bind "$TARGET/directory" "$DATA-part" && cat "$DATA-part/file"`, "content")
+	n.killMountProcesses()
+	n.publish(request)
+	output := p.runScript(`cat "$DATA-part/file"`)
+	killContainer(p.shell)
+	n.unpublish(request)
+	knownissue.Check(t, !strings.Contains(output, "not connected"), "a new mount reaches the containers that have a subPath of the volume")
+}
+
+func (f *fixture) testVolumeUsesTheLatestKey(t *testing.T) {
+	f.dialStore(t).Put("rotated/file", "content")
+	n := startNode(t, f.flags, hostPIDFlags)
+	request := n.newRequest("rotated", map[string]string{"path": "s3://sample/rotated/"})
+	setKey := func(id string) {
+		request.Secrets = map[string]string{"AWS_ACCESS_KEY_ID": id, "AWS_SECRET_ACCESS_KEY": "the-secret-of-" + id}
+	}
+	formatKeys := func(ids ...string) (text string) {
+		for _, id := range ids {
+			text += fmt.Sprintf("[[key]]\nid = '%s'\nsecret = 'the-secret-of-%[1]s'\nread-write = ['*']\n", id)
+		}
+		return text
+	}
+	f.replaceKeys(t, f.keys+formatKeys("old", "new"))
+	setKey("old")
+	n.publish(request)
+	p := n.startPod(request)
+	setKey("new")
+	n.publish(request)
+	setKey("unknown")
+	if _, err := n.NodePublishVolume(t.Context(), request); status.Code(err) != codes.PermissionDenied {
+		t.Errorf("an unknown key got %v, expected PermissionDenied", err)
+	}
+	f.replaceKeys(t, f.keys+formatKeys("new"))
+	p.expectOutput(`cat "$DATA/file"`, "content")
+	killContainer(p.shell)
+	n.unpublish(request)
+}
+
+// replaceKeys returns once the worker has loaded keys.
+func (f *fixture) replaceKeys(t *testing.T, keys string) {
+	countReloads := func() int {
+		return strings.Count(string(must.Get(os.ReadFile(f.cluster.Workers[0].LogPath))), "reloaded --keys-file")
+	}
+	previousCount := countReloads()
+	clustertest.RequireNoError(t, os.WriteFile(f.keysPath+".new", []byte(keys), 0o600))
+	clustertest.RequireNoError(t, os.Rename(f.keysPath+".new", f.keysPath))
+	storetest.WaitUntil(t, "the worker has reloaded its keys", func() bool { return countReloads() > previousCount })
+}
+
 func (f *fixture) testRefusedVolumeLeavesNothing(t *testing.T) {
 	n := startNode(t, f.flags, hostPIDFlags)
 	checkCode := func(name string, request *spec.NodePublishVolumeRequest, token string, expected codes.Code) {
@@ -219,8 +301,7 @@ func (f *fixture) testRoleUsesTheLatestToken(t *testing.T) {
 	setToken(request, tokens[1])
 	n.publish(request)
 	// This revokes the mount's key, and only the second token gets another.
-	clustertest.RequireNoError(t, os.WriteFile(f.keysPath, []byte(strings.Replace(f.keys, ":team:", ":next:", 1)), 0o600))
-	clustertest.WaitForLog(t, f.cluster.Workers[0].Process, "reloaded --keys-file")
+	f.replaceKeys(t, strings.Replace(f.keys, ":team:", ":next:", 1))
 	p.expectOutput(`echo second >>"$DATA/file" && echo ok`, "ok")
 	f.dialStore(t).ExpectContent("team/file", "first\nsecond\n")
 

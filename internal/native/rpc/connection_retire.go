@@ -8,6 +8,10 @@ import (
 
 // connect dials. It retires a connection with a temporary key before that expires.
 func (c *connection) connect(config DialConfig) (net.Conn, error) {
+	if config.Reload != nil {
+		stop := context.AfterFunc(config.Reload(&config), c.retire)
+		context.AfterFunc(c.ctx, func() { stop() })
+	}
 	if config.Session == nil {
 		return dial(c.ctx, c.address, config)
 	}

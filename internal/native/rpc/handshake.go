@@ -62,6 +62,9 @@ type DialConfig struct {
 	Session *Session
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
+	// Reload, if it is not nil, updates a copy of the configuration before each connection, from any goroutine. The connection
+	// takes no further call once the returned context ends.
+	Reload func(*DialConfig) context.Context
 	// Cluster makes a worker with another identity unreachable. Addresses are reused, and clusters can share access keys.
 	// If it is zero, a Client is bound to the worker that it reaches first.
 	Cluster ClusterIdentity
