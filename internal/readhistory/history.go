@@ -103,16 +103,6 @@ func (h *History) RecordListing(directory object.Path, hashes []uint32, requeste
 	h.hasListings = true
 }
 
-// IsListedDirectory reports whether the last listing of parent is under maxAge old, and had directory.
-func (h *History) IsListedDirectory(parent, directory object.Path, maxAge time.Duration) bool {
-	for _, page := range h.listings.Find(0, directory) {
-		if page.Section.Prefix == parent {
-			return page.ServedAt.GetAge() <= maxAge && page.hasEntry(HashEntry(directory, object.ETag{}))
-		}
-	}
-	return false
-}
-
 // CheckDelete returns the verdict on a delete of any version of path.
 func (h *History) CheckDelete(ctx context.Context, cluster Cluster, path object.Path) (Verdict, error) {
 	return h.CheckDeleteOfVersion(ctx, cluster, path, object.ETag{})

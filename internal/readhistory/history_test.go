@@ -182,17 +182,3 @@ func TestDeleteOfTheServedVersionTakesNoRequest(t *testing.T) {
 		}
 	}
 }
-
-func TestIsListedDirectory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := &script{History: New()}
-		for _, test := range []struct {
-			step     string
-			expected bool
-		}{{"list b/ d/", false}, {"list b/d/ new/", true}, {"list b/d/new/", true}, {"sleep 2m", false}, {"list b/d/ new", false}} {
-			if s.runStep(t, test.step); s.IsListedDirectory("b/d/", "b/d/new/", time.Minute) != test.expected {
-				t.Errorf("after %q, IsListedDirectory is not %t", test.step, test.expected)
-			}
-		}
-	})
-}

@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/loxbridge/ringcache/client"
+	"github.com/loxbridge/ringcache/internal/clientrouter"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/readhistory"
 )
@@ -65,6 +67,30 @@ func (f *fileSystem) restartLocked(s *directoryStream, offset uint64) {
 			}
 		}
 	})
+}
+
+// listInternally is for a listing whose entries reach no program, whose own listing must still be the first (P6).
+func listInternally(
+	ctx context.Context, lister *client.Client, directory object.Path, delimiter string, pageSize int,
+) iter.Seq2[*object.Entry, error] {
+	return func(yield func(*object.Entry, error) bool) {
+		request := object.ListRequest{Prefix: directory, Delimiter: delimiter, MaxKeys: pageSize, IsInternal: true}
+		for {
+			page, err := clientrouter.Get(lister).List(ctx, request)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for entry := range page.Entries.All() {
+				if !yield(entry, nil) {
+					return
+				}
+			}
+			if request.Token = page.NextToken; request.Token == "" {
+				return
+			}
+		}
+	}
 }
 
 func isValidName(name string) bool {
@@ -154,6 +180,10 @@ func (f *fileSystem) readEntries(directory object.Path, in *gofuse.ReadIn, out *
 			entry, err, ok := s.next()
 			if err != nil {
 				s.reset()
+			}
+			// readdir(3) takes ENOENT for the end of the directory.
+			if errors.Is(err, object.ErrNoSuchBucket) || errors.Is(err, object.ErrNotFound) {
+				return errors.New("the listing failed: " + err.Error())
 			}
 			if !ok || err != nil {
 				return err

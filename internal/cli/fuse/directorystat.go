@@ -9,8 +9,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/loxbridge/ringcache/client"
-	"github.com/loxbridge/ringcache/internal/clientrouter"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -95,7 +93,7 @@ func (f *fileSystem) summarizeEntries(
 ) (entries entrySummary, subdirectories []object.Path, isComplete bool, _ error) {
 	var firstPage entrySummary
 	entryCount := 0
-	for entry, err := range f.Client.List(ctx, directory, client.ListOptions{Delimiter: "/", PageSize: object.StorePageSize}) {
+	for entry, err := range listInternally(ctx, f.Client, directory, "/", object.StorePageSize) {
 		if err != nil {
 			return entrySummary{}, nil, false, err
 		}
@@ -147,14 +145,12 @@ func (f *fileSystem) readFirstKeyTime(ctx context.Context, directory object.Path
 	return found.version.LastModified, err
 }
 
-// findFirstKey returns a zero result for an empty directory. The caller has not named that directory, so its own listing must
-// still be the first (P6).
+// findFirstKey returns a zero result for an empty directory.
 func (f *fileSystem) findFirstKey(ctx context.Context, directory object.Path) (nodeKey, error) {
-	page, err := clientrouter.Get(f.Client).List(ctx, object.ListRequest{Prefix: directory, Delimiter: "/", MaxKeys: 1, IsInternal: true})
-	if err != nil {
-		return nodeKey{}, err
-	}
-	for entry := range page.Entries.All() {
+	for entry, err := range listInternally(ctx, f.Client, directory, "/", 1) {
+		if err != nil {
+			return nodeKey{}, err
+		}
 		path := object.NewPath(directory.Bucket(), entry.Key)
 		if entry.IsPrefix() {
 			return f.findFirstKey(ctx, path)

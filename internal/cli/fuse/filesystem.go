@@ -64,6 +64,8 @@ type fileSystem struct {
 	columnPolicy  columnPolicy
 	ranges        rangeCache
 	streams       streamGroup
+	// refusedOpens has the time of each open that checkOpenedVersion has refused, by reservationKey, until its second attempt.
+	refusedOpens sync.Map
 	// releases is locked for reading during each RELEASE of a shared file.
 	releases sync.RWMutex
 	// device is the mount's device number, which is known once it serves.

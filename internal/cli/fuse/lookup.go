@@ -87,28 +87,20 @@ func (f *fileSystem) hasStoredKey(ctx context.Context, n *node, directory object
 
 func hasListedKey(ctx context.Context, lister *client.Client, directory object.Path, delimiter string) (bool, error) {
 	if len(directory.Key()) <= object.MaxKeyLength {
-		for _, err := range lister.List(ctx, directory, client.ListOptions{Delimiter: delimiter, PageSize: 1}) {
+		for _, err := range listInternally(ctx, lister, directory, delimiter, 1) {
 			return err == nil, err
 		}
 	}
 	return false, nil
 }
 
-// resolve returns what path names in the store: an object, else a directory, else object.ErrNotFound. A name that was
-// just listed as a directory is tried as one first, since the stat of an absent key costs a store request.
+// resolve returns what path names in the store: an object, else a directory, else object.ErrNotFound.
 func (f *fileSystem) resolve(
 	path object.Path, timeout time.Duration, stat func(context.Context, object.Path) (object.Fingerprint, error),
 ) (nodeKey, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	directory := nodeKey{path: path + "/"}
-	isListed := !f.Client.IsStrict() && f.isListedDirectory(directory.path)
-	if isListed {
-		exists, err := f.hasDirectory(ctx, directory.path)
-		if exists || err != nil {
-			return directory, err
-		}
-	}
 	check := f.newAbsenceCheck(ctx, directory.path)
 	version, statErr := stat(ctx, path)
 	if check != nil {
@@ -123,11 +115,8 @@ func (f *fileSystem) resolve(
 	}
 	parent := getParent(path)
 	if isAbsent := check != nil && f.missCredits.afterStat.trySpend(parent.Hash()) && check.provesAbsence(); !isAbsent {
-		if !isListed {
-			exists, err := f.hasDirectory(ctx, directory.path)
-			if exists || err != nil {
-				return directory, err
-			}
+		if exists, err := f.hasDirectory(ctx, directory.path); exists || err != nil {
+			return directory, err
 		}
 		if exists, err := f.discoverDirectory(directory.path); exists {
 			return directory, err
@@ -167,7 +156,7 @@ func (f *fileSystem) findSharedFile(key reservationKey) (*sharedFile, error) {
 			return nil, err
 		}
 		visible = f.paths.findVisible(key.path)
-		if visible != nil && visible.etag == version.ETag && !visible.needsExactBase {
+		if visible.isCurrent(version) {
 			visible.file.node.lookupStartedAt.Store(startedAt)
 			return visible.file, nil
 		}

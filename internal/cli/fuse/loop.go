@@ -31,6 +31,8 @@ const (
 	largeMessageSize = preferredIOSize + smallMessageSize
 	// maxIdleHandlers goroutines keep their grown stacks for later requests.
 	maxIdleHandlers = 64
+	// maxPageFills bounds the buffers of the reads for the page cache, whose callers need not wait for them.
+	maxPageFills = 256
 )
 
 var largeMessages = sync.Pool{New: func() any { return new([largeMessageSize]byte) }}
@@ -53,7 +55,9 @@ type requestLoop struct {
 	descriptor uintptr
 	fileSystem gofuse.RawFileSystem
 	protocol   *gofuse.ProtocolServer
-	mu         sync.Mutex
+	// pageFills has an element for each read for the page cache that is being served.
+	pageFills chan struct{}
+	mu        sync.Mutex
 	// idle has the channels of the handlers without a request.
 	idle []chan *request
 	// lockWaits has the IDs of the waits for a lock, which are the only requests that a signal ends.
@@ -94,6 +98,7 @@ func newRequestLoop(fileSystem gofuse.RawFileSystem, options *gofuse.MountOption
 	return &requestLoop{
 		device: os.NewFile(uintptr(duplicate), "/dev/fuse"), descriptor: uintptr(duplicate),
 		fileSystem: fileSystem, protocol: gofuse.NewProtocolServer(fileSystem, options), lockWaits: map[uint64]bool{},
+		pageFills: make(chan struct{}, maxPageFills),
 	}, nil
 }
 
@@ -170,6 +175,10 @@ func (l *requestLoop) handle(r *request) {
 		defer l.active.Done()
 	}
 	defer r.release()
+	if header.Opcode == opcodeRead && !isDirectRead((*gofuse.ReadIn)(unsafe.Pointer(&r.message[0]))) {
+		l.pageFills <- struct{}{}
+		defer func() { <-l.pageFills }()
+	}
 	switch header.Opcode {
 	case opcodeRead, opcodeReadDir, opcodeGetXattr, opcodeListXattr, opcodeIoctl:
 		large := largeMessages.Get().(*[largeMessageSize]byte)

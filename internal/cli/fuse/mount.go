@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -192,8 +193,8 @@ func newMountOptions(config Config) *gofuse.MountOptions {
 		DirectMount: true,
 		AllowOther:  config.AllowsOtherUsers,
 		MaxWrite:    preferredIOSize,
-		// Reads ahead and releases are background requests, and the default of 12 would stall parallel readers.
-		MaxBackground:            256,
+		// Reads ahead and releases are background requests. A release ends locks, so it must not queue behind reads in the kernel.
+		MaxBackground:            math.MaxUint16,
 		ExplicitDataCacheControl: true,
 		EnableLocks:              true,
 		DisableXAttrs:            true,

@@ -192,8 +192,8 @@ func testTreeWalk(f fixture) {
 	f.runShell(`test "$(find table -type f | wc -l)" = 20`)
 	fault, err := f.control.GetFault(f.Context(), id)
 	f.check(err)
-	if count := fault.TriggerCount; count != 0 {
-		f.Fatalf("the walk sent %d HEAD requests for the names of directories, expected none", count)
+	if count := fault.TriggerCount; count > 20 {
+		f.Fatalf("the walk sent %d HEAD requests for the names of 20 directories, expected at most one for each", count)
 	}
 }
 
@@ -245,13 +245,12 @@ func testRestoredWriteBesideIdleWriter(f fixture) {
 func testRestoredWriteAfterOutdatedRead(f fixture) {
 	checkUnlinkKeepsRestoredWrite(f, os.O_RDONLY)
 
-	// A reopened descriptor reads an outdated version without a lookup, which says nothing against the write.
+	// The open of an outdated version without a lookup is refused, and says nothing against the write.
 	f.put("g", []byte("old"))
 	link := fmt.Sprint("/proc/self/fd/", f.open("g", os.O_RDONLY).Fd())
 	f.put("g", []byte("new"))
 	time.Sleep(1100 * time.Millisecond)
-	reopened, err := os.Open(link)
-	f.check(err)
-	f.check(reopened.Close())
+	_, err := os.Open(link)
+	f.checkError(err, syscall.ESTALE)
 	f.check(syscall.Unlink(f.getPath("g")))
 }

@@ -39,7 +39,10 @@ type handle struct {
 	isReleased bool
 	// savedName is the file that saveContentLocked has created, or "".
 	savedName string
-	// isOverwritten is set on a read-only handle once O_TRUNC has discarded the bytes that it was reading.
+	// readsOneVersion is set on a read-only handle that has joined a shared file without a writer.
+	readsOneVersion bool
+	// isOverwritten is set on a read-only handle once the bytes that it was reading are gone: after O_TRUNC, or with
+	// readsOneVersion after any change.
 	isOverwritten bool
 }
 
@@ -100,6 +103,9 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Open
 	}
 	switch {
 	case n.kind == versionNode && !isWriter:
+		if err := f.checkOpenedVersion(n, key); err != nil {
+			return f.toStatus("open", path, err)
+		}
 		f.history.RecordRead(path, n.version.ETag, readhistory.Time(n.lookupStartedAt.Load()))
 		f.openVersion(n, path, out)
 		return gofuse.OK
@@ -116,6 +122,25 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Open
 		}
 	}
 	return statusStale
+}
+
+// checkOpenedVersion returns ESTALE if n is no longer the version of key.path. The kernel sends no lookup for the root of a bind
+// mount. For any other open it repeats the lookup once, whose result then needs no check: frequent overwrites must not fail it.
+func (f *fileSystem) checkOpenedVersion(n *node, key reservationKey) error {
+	refusedAt, isRepeated := f.refusedOpens.LoadAndDelete(key)
+	if isRepeated && n.lookupStartedAt.Load() >= refusedAt.(int64) {
+		return nil
+	}
+	version, err := f.statFile(key.path)
+	if err != nil || version.ETag == n.version.ETag {
+		return err
+	}
+	if !isRepeated || key.pid == unknownPID {
+		now := int64(readhistory.Now())
+		f.refusedOpens.Store(key, now)
+		time.AfterFunc(f.Timeout, func() { f.refusedOpens.CompareAndDelete(key, now) })
+	}
+	return syscall.ESTALE
 }
 
 // prepareChangeInPlace finds at the open what would otherwise fail the close, which shells and mappings do not check: a
@@ -156,7 +181,7 @@ func (f *fileSystem) joinShared(s *sharedFile, key reservationKey, flags uint32,
 		f.paths.release(s.owner)
 		return false
 	}
-	f.openSharedLocked(s, key.pid, flags, isWriter, out)
+	f.openSharedLocked(s, key.pid, flags, isWriter, out).readsOneVersion = !isWriter && !s.hasWriter()
 	return true
 }
 

@@ -78,6 +78,11 @@ type visibleFile struct {
 	isMapped       bool
 }
 
+// isCurrent returns false if v is nil, or if only sharedFile.isCurrent can tell.
+func (v *visibleFile) isCurrent(version object.Fingerprint) bool {
+	return v != nil && v.etag == version.ETag && !v.needsExactBase
+}
+
 // unlock publishes the state of the file to lookups, and unlocks p.mu.
 func (p *openPath) unlock() {
 	p.unlinkOriginsLocked()

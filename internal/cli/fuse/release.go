@@ -48,7 +48,7 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *gofuse.ReleaseIn) {
 	}
 	h.isReleased = true
 	removeLocks() // Their next holder joins the same file, so it need not wait for the store.
-	// The kernel limits the RELEASE requests in progress together with the reads ahead, so none may wait for an outage.
+	// The kernel limits the RELEASE requests in progress, so none may wait for an outage.
 	go func() {
 		for delay, shouldRetry := minReleaseRetryDelay, true; shouldRetry; delay = min(2*delay, maxReleaseRetryDelay) {
 			h.path.unlock()

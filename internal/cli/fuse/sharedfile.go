@@ -233,6 +233,9 @@ func (s *sharedFile) markChangedByMapping() {
 func (s *sharedFile) markDirty() {
 	s.isDirty.Store(true)
 	s.isKept = false
+	for _, h := range s.handles {
+		h.isOverwritten = h.isOverwritten || h.readsOneVersion
+	}
 	s.modifiedAt.Store(time.Now().UnixNano())
 	if s.truncation == truncationDeferred {
 		s.truncation = truncationVisible

@@ -123,7 +123,7 @@ func (f *fileSystem) revalidateBaseLocked(s *sharedFile, plan uploadPlan) error 
 		}
 		return err
 	}
-	if !s.keepsAttributes {
+	if !s.keepsAttributes && !s.isChangedInPlace() {
 		return nil
 	}
 	ctx, cancel := f.newRequestContext()

@@ -13,27 +13,56 @@ import (
 //  2. While it is held, a change in place by a holder of an fcntl lock is refused with EBUSY. SQLite in WAL mode keeps its
 //     lock while others write, and after their checkpoint would read the old pages instead of the log.
 //
+// A descriptor of a shared file sees this mount's changes, so its lock is refused only if another client has replaced the file.
+//
 // flock, which programs mostly apply to files whose content they ignore, has neither rule.
 
-func (l fileLock) certifiesVersion() bool {
-	return !l.isFlock && l.Typ != syscall.F_UNLCK && l.handle.reader != nil
-}
+func (l fileLock) needsCurrentContent() bool { return !l.isFlock && l.Typ != syscall.F_UNLCK }
+
+func (l fileLock) certifiesVersion() bool { return l.needsCurrentContent() && l.handle.reader != nil }
 
 // acquireLock applies request, or returns a channel that signals the next change of the conflicting locks.
 func (f *fileSystem) acquireLock(request fileLock) (changed <-chan struct{}, err error) {
 	p := request.handle.path
-	if request.certifiesVersion() {
+	if request.needsCurrentContent() {
 		if _, changed := p.locks.tryLock(request, true); changed != nil {
 			return changed, nil
 		}
-		p.mu.Lock()
-		defer p.unlock()
-		if err := f.checkVersionIsCurrentLocked(request.handle); err != nil {
+		if request.certifiesVersion() {
+			p.mu.Lock()
+			defer p.unlock()
+			err = f.checkVersionIsCurrentLocked(request.handle)
+		} else {
+			err = f.checkSharedFileIsCurrent(request.handle.file)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
 	_, changed = p.locks.tryLock(request, false)
 	return changed, nil
+}
+
+// checkSharedFileIsCurrent exempts a file that this mount has unlinked. Like a lookup, it waits for an upload only to tell
+// that from another client's write.
+func (f *fileSystem) checkSharedFileIsCurrent(s *sharedFile) error {
+	p := s.owner
+	if path := f.paths.getPath(p); path != "" {
+		version, err := f.statFile(path)
+		if visible := p.visible.Load(); err != nil || (visible.isCurrent(version) && visible.file == s) {
+			return err
+		}
+	}
+	p.mu.Lock()
+	defer p.unlock()
+	if p.path == "" {
+		return nil
+	}
+	version, err := f.statOpenPathLocked(p)
+	if err == nil && !s.isCurrent(version) {
+		return syscall.ESTALE
+	}
+	return err
 }
 
 // checkVersionIsCurrentLocked follows this mount's renames, and exempts a file that it has unlinked.
