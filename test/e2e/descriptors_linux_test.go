@@ -68,6 +68,11 @@ func checkExcessConnections(f *fixture) {
 		f.check(err)
 		f.check(response.Body.Close())
 		statusCounts[response.StatusCode]++
+		// The worker closes its idle store connections. An unsigned request that gets such a descriptor frees it for the next one.
+		for isAdmitted := response.StatusCode != http.StatusServiceUnavailable; isAdmitted; {
+			_, err := f.newRemote().GetRing(f.ctx)
+			isAdmitted = err == nil
+		}
 	}
 	if statusCounts[http.StatusServiceUnavailable] < descriptorLimit/2 {
 		f.T.Errorf("the S3 connections got %v by status, expected mostly 503", statusCounts)
