@@ -52,6 +52,7 @@ type modelOpen struct {
 	isWriter    bool
 	isOverwrite bool
 	accessMode  int
+	opener      *agent
 	// hasChanges is set while the store lacks changes made through this open, and writers are the agents that made them.
 	hasChanges bool
 	writers    []*agent
@@ -392,7 +393,7 @@ func (c *comparison) openFile(a *agent, name string) {
 		file.changeCount++
 	}
 	open.changeCountAtOpen, open.hadWriterAtOpen = file.changeCount, len(c.findWriters(file)) > 0
-	open.accessMode = flags & unix.O_ACCMODE
+	open.accessMode, open.opener = flags&unix.O_ACCMODE, a
 	open.isOverwrite = flags&unix.O_TRUNC != 0 && flags&unix.O_EXCL == 0
 	file.mayOverwrite = file.mayOverwrite || open.isOverwrite
 	d := &descriptor{open, a, local.Number, mounted.Number}
@@ -491,7 +492,8 @@ func (c *comparison) checkClosed(closed ...*descriptor) {
 		if d.file.name == "" {
 			continue
 		}
-		isEmptied := c.readLocal(d.file.name) == "" && (d.file.stored != absent || !c.isSidecar)
+		mayAwaitContent := !c.isSidecar && (d.file.mayOverwrite || d.agent != d.opener)
+		isEmptied := c.readLocal(d.file.name) == "" && (d.file.stored != absent || mayAwaitContent)
 		d.file.mayBeEmptied = d.file.mayBeEmptied || (isLast && isEmptied && d.hasEqualChanges)
 		if !d.hasChanges {
 			continue
