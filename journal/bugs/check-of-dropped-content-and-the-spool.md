@@ -4,12 +4,13 @@ A model that had not written the fixes tested them on real mounts, and compared 
 
 ## Bugs
 
-All are open. The tests are in `internal/cli/fuse/droppedcontent_test.go`, as subtests of `TestKnownIssuesOfDroppedContent` unless named in full.
+The tests are in `internal/cli/fuse/droppedcontent_test.go`. The first and the last bug are open, in `TestKnownIssuesOfDroppedContent`.
+The others are fixed, have their own files here, and are subtests of `TestDroppedContent` unless named in full.
 
 | How it showed | In 0.2.0 | Cause | Test |
 |---|---|---|---|
 | LevelDB was killed after 100 writes, and reopened without an error and with none. `tee` left no file after SIGINT or SIGPIPE. | No | A new file with `O_TRUNC` counts as unfinished, also if it is a log. Its bytes are only in the trash. | `write-ahead-log` |
-| Under `--no-trash`, a killed writer's content was nowhere, but the log named a `trash_path`. With versioning, `trash restore` did not find that path. | No | `sendToTrash` takes a successful delete for a copy. | `TestKnownIssueDroppedContentWithoutTrash` |
+| Under `--no-trash`, a killed writer's content was nowhere, but the log named a `trash_path`. With versioning, `trash restore` did not find that path. | No | `sendToTrash` takes a successful delete for a copy. | `TestDroppedContentWithoutTrash` |
 | A shutdown neither kept nor named a mapping's changes. | Yes | `checkFilesAreStored` does not write dirty pages back first. | `mapping-at-shutdown` |
 | The `truncate` command stored half of an immutable file. | Yes | It uses `ftruncate` and `close`, and `chooseActionIfImmutable` ignores other opens. | `truncate-command` |
 | A directory's rename just after a kill gave `ENOENT` in 8 of 8 runs, and left both directories. | No | It lists the hidden sibling, which is deleted before its copy. | `directory-rename` |
@@ -33,7 +34,7 @@ And a killed writer's exit waits up to `--timeout` for each file: 24 s for ten f
 The differential test's weaker assertion exempts more than the fix needs. A close of a new, empty file must still store it if the closer is
 the opener and no open had `O_TRUNC` without `O_EXCL`, as for a lock file. In `checkClosed`, the exemption `!c.isSidecar` can become
 `!c.isSidecar && (d.file.mayOverwrite || d.agent != d.opener)`, with the opener recorded in `openFile`.
-That held for seeds 1 to 25 and 1000 to 1019, and in a sidecar for 2000 to 2011.
+That held for seeds 1 to 25 and 1000 to 1019, and in a sidecar for 2000 to 2011. The test now has this form.
 
 The other four changes are as strict as before, or stricter. `kill-during-write-back` has a new trigger, and now also verifies that the write-back is blocked.
 

@@ -1,7 +1,6 @@
 package fuse
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"syscall"
@@ -24,6 +23,7 @@ func (f *fileSystem) Flush(_ <-chan struct{}, in *gofuse.FlushIn) gofuse.Status 
 	}
 	h.path.mu.Lock()
 	defer h.path.unlock()
+	h.wasClosed = true
 	return f.toStatus("close", h.path.path, f.closeLocked(h, f.processes.find(in.Pid), in.LockOwner))
 }
 
@@ -37,7 +37,7 @@ func (f *fileSystem) closeLocked(h *handle, closer process, lockOwner uint64) er
 		if action == actionSearch {
 			isFull := previous.needsFullSearch(s.describe(h), event)
 			event.openingProcesses = new(f.processes.findOpeningProcesses(closer, h.description, h.listOtherOpensLocked(), isFull))
-		} else if err = f.executeCloseLocked(s, action); !errors.Is(err, errBaseReplaced) {
+		} else if err = f.executeCloseLocked(s, action, closer); !errors.Is(err, errBaseReplaced) {
 			break
 		}
 	}
@@ -54,7 +54,7 @@ func (f *fileSystem) closeLocked(h *handle, closer process, lockOwner uint64) er
 	return err
 }
 
-func (f *fileSystem) executeCloseLocked(s *sharedFile, action closeAction) error {
+func (f *fileSystem) executeCloseLocked(s *sharedFile, action closeAction, closer process) error {
 	switch action {
 	case actionDefer:
 		return f.deferTruncationLocked(s)
@@ -68,7 +68,9 @@ func (f *fileSystem) executeCloseLocked(s *sharedFile, action closeAction) error
 			s.owner.detachFileLocked()
 		}
 		// The RELEASE can follow the process's exit, and its sibling would then disturb a cleanup of the directory.
-		f.keepDroppedContentLocked(context.Background(), s)
+		ctx, cancel := f.newExitContext(closer, s.size.Load())
+		defer cancel()
+		f.keepDroppedContentLocked(ctx, s)
 		return errKilledWriter
 	}
 	return nil

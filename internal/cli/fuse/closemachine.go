@@ -16,6 +16,7 @@ import "slices"
 //  4. No close proves that the content is complete, so the version that it drops is copied to the trash. See planUpload.
 //  5. An immutable file has only one upload. It counts as an unfinished overwrite, and waits for any close that is certain to
 //     follow, unless its opener has written it and keeps no descriptor. If it is empty and /proc shows nothing, the RELEASE stores it.
+//     Of several opens with changes, the last to close stores it.
 
 // changeKind is what the store lacks of the changes that were made through an open.
 type changeKind uint8
@@ -119,6 +120,8 @@ type fileState struct {
 	isUnlinked   bool
 	isMapped     bool
 	hasOtherOpen bool
+	// awaitsOtherClose is set if another open has changes, and is certain to be closed.
+	awaitsOtherClose bool
 }
 
 func (s fileState) wouldEmpty() bool { return s.isEmpty && s.dropsStoredBytes }
@@ -263,6 +266,12 @@ func (o openState) chooseAction(file fileState, event closeEvent, isOwner bool) 
 
 // chooseActionIfImmutable is rule 5.
 func (o openState) chooseActionIfImmutable(file fileState, event closeEvent) (openState, closeAction) {
+	if file.awaitsOtherClose {
+		if len(o.writers) == 0 {
+			o = o.clearChanges() // Otherwise its RELEASE would store the file.
+		}
+		return o, actionSkip
+	}
 	found := openingProcesses{undetermined, undetermined, undetermined}
 	if event.closer != processUnknown {
 		if event.openingProcesses == nil {

@@ -3,9 +3,9 @@
 package fuse_test
 
 import (
+	"context"
 	"io"
 	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -25,19 +25,34 @@ func TestKnownIssuesOfDroppedContent(t *testing.T) {
 	}
 	f := startCluster(t).startMount()
 	f.runInDirectory("write-ahead-log", testKilledWriterOfWriteAheadLog)
-	f.runInDirectory("mapping-at-shutdown", testChangedMappingAtShutdown)
-	f.runInDirectory("truncate-command", testTruncateCommandOnImmutableFile)
-	f.runInDirectory("directory-rename", testDirectoryRenameDuringDrop)
-	f.runInDirectory("unlink-in-outage", testUnlinkDuringHeldDownload)
-	f.runInDirectory("full-spool", testRemovedFilesFillSpool)
+	f.runInDirectory("killed-dd", testKilledWriterWithMovedDescriptor)
 	f.runInDirectory("open-during-unlink", testOpenDuringUnlink)
 }
 
-// hasUnstoredCopy reports whether the trash or spoolDirectory has a copy of dropped content.
-func (f fixture) hasUnstoredCopy(spoolDirectory string) bool {
-	savedNames, err := filepath.Glob(filepath.Join(spoolDirectory, "ringcache-unstored-*"))
-	f.check(err)
-	return len(savedNames) > 0 || len(clustertest.ListTrash(f, f.cluster, f.prefix)) > 0
+func TestDroppedContent(t *testing.T) {
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
+	f := startCluster(t).startMount()
+	f.runInDirectory("mapping-at-shutdown", testChangedMappingAtShutdown)
+	f.runInDirectory("truncate-command", testTruncateCommandOnImmutableFile)
+	f.runInDirectory("second-writer", testSecondWriterOfImmutableFile)
+	f.runInDirectory("directory-rename", testDirectoryRenameDuringDrop)
+	f.runInDirectory("exit-in-outage", testExitWithManyFilesDuringHeldUploads)
+	f.runInDirectory("late-response", testDropWithLateUploadResponse)
+	f.runInDirectory("unlink-in-outage", testUnlinkDuringHeldDownload)
+	f.runInDirectory("full-spool", testRemovedFilesFillSpool)
+}
+
+// dd moves its output to descriptor 1, as a shell does for a log.
+func testKilledWriterWithMovedDescriptor(f fixture) {
+	job := f.newAgent()
+	descriptor := f.openInAgent(job, "image", createFlags)
+	duplicate := f.checkCall(job, systemCall{Operation: "dup", Descriptor: descriptor}, 0)
+	f.closeInAgent(job, descriptor, 0)
+	f.writeInAgent(job, duplicate, "half")
+	f.check(job.kill())
+	knownissue.Check(f.T, f.readStored("image") == absent, "a killed dd publishes no partial file")
 }
 
 // LevelDB opens its log with these flags, and acknowledges a record once write has returned. So does tee.
@@ -48,45 +63,112 @@ func testKilledWriterOfWriteAheadLog(f fixture) {
 	knownissue.Check(f.T, f.readStored("000003.log") == "record", "a new write-ahead log survives the kill of its database")
 }
 
-func TestKnownIssueDroppedContentWithoutTrash(t *testing.T) {
+func TestDroppedContentWithoutTrash(t *testing.T) {
 	if clustertest.DelegateToOwnProcess(t) {
 		return
 	}
 	cluster := clustertest.Start(t, localcluster.Options{
-		EmulatorArguments: emulator.Settings{}.Arguments(), WorkerArguments: []string{"--no-trash=s3://" + localcluster.DefaultBucket + "/"},
+		EmulatorArguments: append(emulator.Settings{}.Arguments(), "--store-versioned-prefixes="+localcluster.DefaultBucket+"/versioned/"),
+		WorkerArguments:   []string{"--no-trash=s3://" + localcluster.DefaultBucket + "/no-trash/"},
 	})
-	spoolDirectory := t.TempDir()
-	f := fixture{T: t, cluster: cluster}.startMount("--spool-dir", spoolDirectory)
-	job := f.newAgent()
-	f.writeInAgent(job, f.openInAgent(job, "f", createFlags), "half")
-	f.check(job.kill())
-	knownissue.Check(t, f.readFile(f.getPath("f")) == "half" || f.hasUnstoredCopy(spoolDirectory),
-		"under --no-trash, the content of a killed writer is stored or saved")
+	f := connectFixture(t, cluster).startMount("--spool-dir", t.TempDir())
+	for _, name := range []string{"no-trash", "versioned"} {
+		f.runInDirectory(name, func(f fixture) {
+			job := f.newAgent()
+			f.writeInAgent(job, f.openInAgent(job, "f", createFlags), "half")
+			f.check(job.kill())
+			if f.countLogLines("trash_path=") > 0 {
+				f.Fatal("the log names a trash_path, although the workers make no copy")
+			}
+			f.checkEqual("the saved file", f.readFile(f.waitForSavedFile("f")), "half")
+			f.checkNames("")
+		})
+	}
 }
 
 func testChangedMappingAtShutdown(f fixture) {
-	spoolDirectory := f.TempDir()
-	f = f.startOwnMount("--timeout=1s", "--spool-dir", spoolDirectory)
+	f = f.startOwnMount("--timeout=1s", "--spool-dir", f.TempDir())
 	f.changeAfterClose("f")
 	f.mount.Signal(syscall.SIGTERM)
 	if f.mount.Wait() == nil {
 		f.Fatal("the mount exited with status 0 while a file was mapped for writing")
 	}
-	// The kernel's periodic write-back can precede the exit.
-	knownissue.CheckRace(f.T, f.readStored("f") == "b" || f.hasUnstoredCopy(spoolDirectory), "a shutdown keeps the changes to a mapping")
+	if count := f.countDiscards(); count != 1 {
+		f.Fatalf("the mount has logged %d discarded files, expected 1", count)
+	}
+	f.checkStored("f", "a")
+	if f.countLogLines("saved_file=") > 0 { // The move to the trash has only --timeout.
+		f.checkEqual("the saved file", f.readFile(f.waitForSavedFile("f")), "b")
+	} else {
+		f.checkDropped("f", "b")
+	}
 }
 
 // The truncate command calls open, ftruncate and close.
 func testTruncateCommandOnImmutableFile(f fixture) {
 	f.setRule("", "--immutable")
 	job := f.newAgent()
-	f.writeInAgent(job, f.openInAgent(job, "f", createFlags), "first;")
-	f.runShell("truncate -s 6 f || true")
-	knownissue.Check(f.T, f.readStored("f") == absent, "the truncate command does not store an immutable file that another process is writing")
+	descriptor := f.openInAgent(job, "f", createFlags)
+	f.writeInAgent(job, descriptor, "first;")
+	other := f.open("f", os.O_WRONLY|os.O_CREATE)
+	f.checkError(other.Truncate(3), syscall.EACCES)
+	f.check(other.Close())
+	f.checkStored("f", absent)
+	f.writeInAgent(job, descriptor, "second")
+	f.closeInAgent(job, descriptor, 0)
+	f.checkStored("f", "first;second")
+}
+
+func testSecondWriterOfImmutableFile(f fixture) {
+	f.setRule("", "--immutable")
+	for key, first := range map[string]string{"written": "first;", "unwritten": ""} {
+		job := f.newAgent()
+		descriptor := f.openInAgent(job, key, createFlags|unix.O_APPEND)
+		f.writeInAgent(job, descriptor, first)
+		f.runShell("printf 'second;' >> " + key)
+		f.checkStored(key, absent)
+		f.writeInAgent(job, descriptor, "third")
+		f.closeInAgent(job, descriptor, 0)
+		f.checkStored(key, first+"second;third")
+	}
+}
+
+// The number of uploads shows how often the exit has waited for --timeout.
+func testExitWithManyFilesDuringHeldUploads(f fixture) {
+	f = f.startOwnMount("--timeout=1s", "--spool-dir", f.TempDir())
+	job, keys := f.newAgent(), []string{"a", "b", "c", "d", "e"}
+	for _, key := range keys {
+		f.writeInAgent(job, f.openInAgent(job, key, createFlags), key)
+	}
+	id, err := f.control.AddFault(f.Context(), emulator.Fault{Kind: emulator.FaultHoldRequest, Prefix: f.prefix, Operations: []string{"PutObject"}})
+	f.check(err)
+	f.check(job.kill())
+	for _, key := range keys {
+		f.checkEqual("the saved file", f.readFile(f.waitForSavedFile(key)), key)
+	}
+	ctx, cancel := context.WithTimeout(f.Context(), 200*time.Millisecond)
+	defer cancel()
+	if f.control.WaitForFault(ctx, id, int64(len(keys))) == nil {
+		f.Fatalf("the exit has waited for an upload of each of its %d files", len(keys))
+	}
+}
+
+func testDropWithLateUploadResponse(f fixture) {
+	f = f.startOwnMount("--timeout=2s", "--spool-dir", f.TempDir())
+	job := f.newAgent()
+	f.writeInAgent(job, f.openInAgent(job, "f", createFlags), "half")
+	f.addFault(emulator.FaultHoldResponse, 1, "PutObject")
+	f.check(job.kill())
+	f.clearFaults()
+	f.checkEqual("the saved file", f.readFile(f.waitForSavedFile("f")), "half")
+	f.waitUntil("the sibling is deleted", func() bool {
+		entries, err := os.ReadDir(f.root)
+		return err == nil && len(entries) == 0 && len(clustertest.ListTrash(f, f.cluster, f.prefix)) == 1
+	})
 }
 
 func testDirectoryRenameDuringDrop(f fixture) {
-	f.runShell("mkdir run")
+	f.runShell("mkdir run; echo done > run/complete; echo restored > run/.g.unstored-AAAAAAAAAAAA")
 	job := f.newAgent()
 	f.writeInAgent(job, f.openInAgent(job, "run/f", createFlags), "half")
 	id, err := f.control.AddFault(f.Context(), emulator.Fault{
@@ -95,12 +177,12 @@ func testDirectoryRenameDuringDrop(f fixture) {
 	f.check(err)
 	f.check(unix.Kill(job.pid, unix.SIGKILL))
 	f.check(f.control.WaitForFault(f.Context(), id, 1))
-	renameErr := os.Rename(f.getPath("run"), f.getPath("failed"))
+	f.check(os.Rename(f.getPath("run"), f.getPath("failed")))
 	job.exit()
-	siblings, err := filepath.Glob(f.getPath("failed/.f.unstored-*"))
-	f.check(err)
-	f.Logf("the rename gave %v, and its destination has the siblings %q", renameErr, siblings)
-	knownissue.CheckRace(f.T, renameErr == nil && len(siblings) == 0, "the rename of a killed writer's directory succeeds, and publishes no dropped content")
+	f.checkNames("", "failed/")
+	f.checkNames("failed", ".g.unstored-AAAAAAAAAAAA", "complete")
+	f.prefix = f.getObjectPath("run/")
+	f.checkDropped("f", "half")
 }
 
 func testUnlinkDuringHeldDownload(f fixture) {
@@ -121,7 +203,10 @@ func testUnlinkDuringHeldDownload(f fixture) {
 	}
 	f.clearFaults()
 	<-isDone
-	knownissue.Check(f.T, hasReturned, "--timeout bounds the wait of an unlink for a download without progress")
+	if !hasReturned {
+		f.Fatal("the unlink has waited 5s for a download, with --timeout=1s")
+	}
+	f.checkStored("f", absent)
 }
 
 func testRemovedFilesFillSpool(f fixture) {
@@ -132,16 +217,25 @@ func testRemovedFilesFillSpool(f fixture) {
 	f.check(unix.Mount("tmpfs", spoolDirectory, "tmpfs", 0, "size=10m"))
 	f.Cleanup(func() { f.check(unix.Unmount(spoolDirectory, unix.MNT_DETACH)) })
 	f = f.startOwnMount("--spool-dir", spoolDirectory)
+	var readers []*os.File
 	for _, key := range []string{"a", "b", "c", "d"} {
 		f.put(key, make([]byte, 2<<20))
-		f.open(key, os.O_RDONLY)
+		readers = append(readers, f.open(key, os.O_RDONLY))
 		f.check(os.Remove(f.getPath(key)))
 	}
-	err := os.WriteFile(f.getPath("next"), make([]byte, 4<<20), 0o644)
-	if err != nil {
-		f.checkError(err, syscall.ENOSPC)
+	f.check(os.WriteFile(f.getPath("next"), make([]byte, 4<<20), 0o644))
+
+	// Closed copies no longer count.
+	for _, reader := range readers {
+		f.check(reader.Close())
 	}
-	knownissue.Check(f.T, err == nil, "the copies of removed files leave half of --spool-dir to writers")
+	f.waitUntil("the copies are removed", func() bool { return len(f.listSpools()) == 0 })
+	f.put("e", make([]byte, 4<<20))
+	f.open("e", os.O_RDONLY)
+	f.check(os.Remove(f.getPath("e")))
+	if count := len(f.listSpools()); count != 1 {
+		f.Fatalf("the mount has %d copies of removed files, expected 1", count)
+	}
 }
 
 // A read fills the page cache as the page fault of a mapping does, which gets SIGBUS in place of ESTALE.

@@ -64,6 +64,8 @@ type fileSystem struct {
 	columnPolicy  columnPolicy
 	ranges        rangeCache
 	streams       streamGroup
+	drops         dropTable
+	preserved     preservedSpace
 	// refusedOpens has the time of each open that checkOpenedVersion has refused, by reservationKey, until its second attempt.
 	refusedOpens sync.Map
 	// releases is locked for reading during each RELEASE of a shared file.

@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"context"
 	"syscall"
 
 	"github.com/loxbridge/ringcache/internal/clientrouter"
@@ -42,6 +43,10 @@ func (f *fileSystem) checkStoreByNonWriterLocked(s *sharedFile) error {
 func (f *fileSystem) checkPathsAreMutable(paths ...object.Path) error {
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
+	return f.checkPathsAreMutableContext(ctx, paths...)
+}
+
+func (f *fileSystem) checkPathsAreMutableContext(ctx context.Context, paths ...object.Path) error {
 	found, err := clientrouter.Get(f.Client).FindImmutablePath(ctx, paths...)
 	if found != "" {
 		return object.ErrAccessDenied.Withf("s3://%s is under an immutable rule", found)

@@ -139,6 +139,10 @@ func (f *fileSystem) waitForWriters(unmounted <-chan struct{}) error {
 		}
 		isLast := time.Now().After(deadline)
 		if isLast {
+			// Until then, only the kernel has the changes to a mapping.
+			if err := f.writeBackMappings(f.Prefix[:len(f.Prefix)-1]); err != nil {
+				f.Logger.Error("cannot write back the changes to a mapping", "error", err)
+			}
 			f.releases.Lock() // The process exits next, so it must not begin another upload.
 		}
 		if !f.handles.containsFunc(func(h *handle) bool { return h.isWriter }) {
@@ -158,6 +162,8 @@ func (f *fileSystem) checkFilesAreStored() (err error) {
 	for h := range f.handles.all() {
 		if h.isWriter && h.file.isDirty.Load() {
 			dirtyFiles[h.file], err = true, errOpenWriters
+		} else if h.isWriter {
+			f.Logger.Warn("a file is still open for writing, and further changes to its mappings are lost", "path", f.paths.getPath(h.path))
 		}
 	}
 	ctx, cancel := f.newRequestContext()

@@ -35,6 +35,8 @@ type handle struct {
 	// The fields below are guarded by path.mu.
 
 	state openState
+	// wasClosed is set from the first close of a writer. Unlike closedAt, it changes together with state.
+	wasClosed bool
 	// isReleased is set while the upload that follows the RELEASE is being repeated.
 	isReleased bool
 	// savedName is the file that saveContentLocked has created, or "".

@@ -18,17 +18,25 @@ import (
 type preservedVersion struct {
 	spool          *spoolFile
 	referenceCount atomic.Int64
+	// size is its part of space.totalSize.
+	size  int64
+	space *preservedSpace
 }
+
+// preservedSpace counts the bytes of all preserved versions, and of those among them whose download has not ended.
+type preservedSpace struct{ totalSize, pendingSize atomic.Int64 }
 
 func (v *preservedVersion) release() {
 	if v.referenceCount.Add(-1) == 0 {
 		_ = v.spool.Close()
+		v.space.totalSize.Add(-v.size)
 	}
 }
 
 var errReadersClosed = errors.New("the readers of the version have closed it")
 
-// preserveVersionsLocked downloads the versions that the read-only opens of p have, once each.
+// preserveVersionsLocked downloads the versions that the read-only opens of p have, once each. The kernel locks the directory
+// meanwhile, also for lookups, so Config.Timeout bounds the downloads.
 func (f *fileSystem) preserveVersionsLocked(p *openPath) {
 	if !f.paths.isShared(p) {
 		return
@@ -40,31 +48,37 @@ func (f *fileSystem) preserveVersionsLocked(p *openPath) {
 			readersByETag[etag] = append(readersByETag[etag], r)
 		}
 	}
+	ctx, cancel := f.newRequestContext()
+	defer cancel()
 	for _, readers := range readersByETag {
-		if err := f.preserveVersion(p.path, readers); err != nil && !errors.Is(err, errReadersClosed) {
+		if err := f.preserveVersion(ctx, p.path, readers); err != nil && !errors.Is(err, errReadersClosed) {
 			f.Logger.Warn("cannot keep a removed file for its readers, which can get ESTALE or SIGBUS", "path", p.path, "error", err)
 		}
 	}
 }
 
-func (f *fileSystem) preserveVersion(path object.Path, readers []*reader) error {
+func (f *fileSystem) preserveVersion(ctx context.Context, path object.Path, readers []*reader) error {
 	version := readers[0].file.Load().Version()
 	spool, err := newSpoolFile(f.SpoolDirectory)
 	if err != nil {
 		return err
 	}
-	preserved := &preservedVersion{spool: spool}
+	preserved := &preservedVersion{spool: spool, size: version.Size, space: &f.preserved}
+	pendingSize := f.preserved.pendingSize.Add(version.Size)
+	defer f.preserved.pendingSize.Add(-version.Size)
+	totalSize := f.preserved.totalSize.Add(version.Size)
 	preserved.referenceCount.Store(1)
 	defer preserved.release()
 	var status unix.Statfs_t
 	if err := unix.Fstatfs(int(spool.file.Fd()), &status); err != nil {
 		return err
 	}
-	// A full disk would fail the files that are being written.
-	if freeSize := status.Bavail * uint64(status.Bsize); uint64(version.Size) > freeSize/2 {
-		return fmt.Errorf("its %d bytes exceed half of the %d free bytes of --spool-dir", version.Size, freeSize)
+	// A full disk would fail the files that are being written, so the copies together leave as much free as they take.
+	if freeSize := status.Bavail * uint64(status.Bsize); uint64(totalSize+pendingSize) > freeSize {
+		return fmt.Errorf("with its %d bytes, the copies of removed files would take %d, over half of the space available in --spool-dir",
+			version.Size, totalSize)
 	}
-	source := f.Client.OpenVersion(context.Background(), path, version)
+	source := f.Client.OpenVersion(ctx, path, version)
 	defer source.Close()
 	if _, err := source.WriteTo(preservingWriter{io.NewOffsetWriter(spool, 0), readers}); err != nil {
 		return err

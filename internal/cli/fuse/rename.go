@@ -69,7 +69,7 @@ func (f *fileSystem) renamePath(source, destination object.Path, callerID uint32
 // renameFile fails if another client has removed source first, so that only one of several renames succeeds. Its copy stays,
 // since the rename that has succeeded can have the same destination.
 func (f *fileSystem) renameFile(source, destination object.Path, callerID uint32) error {
-	results, err := f.moveFiles(f.newMover(), []transfer.Pair{{Source: source, Destination: destination}}, callerID)
+	results, err := f.moveFiles(f.newMover(), []transfer.Pair{{Source: source, Destination: destination}}, nil, callerID)
 	if err == nil && results[0].WasSourceAbsent {
 		f.Logger.Warn("another client has removed the source of a rename, whose copy stays", "path", source, "destination", destination)
 		return syscall.ENOENT
@@ -101,6 +101,7 @@ func (f *fileSystem) renameDirectory(source, destination object.Path, callerID u
 	if err != nil {
 		return err
 	}
+	unstored := f.paths.listUnstored(source)
 	sources, listedMarkers, err := f.listSettledSources(source)
 	if err != nil {
 		return err
@@ -112,7 +113,7 @@ func (f *fileSystem) renameDirectory(source, destination object.Path, callerID u
 	}
 	mover := f.newMover()
 	mover.ListedMarkers, mover.CheckClaim = listedMarkers, claims.checkClaims
-	results, err := f.moveFiles(mover, pairs, callerID)
+	results, err := f.moveFiles(mover, pairs, unstored, callerID)
 	if err == nil {
 		f.moveDirectoryTimes(source, destination, results)
 		f.nodes.moveDirectories(source, destination)
@@ -188,6 +189,9 @@ func (f *fileSystem) listSources(directory object.Path) ([]object.Path, markerVe
 			return nil, nil, err
 		}
 		path := object.NewPath(directory.Bucket(), entry.Key)
+		if f.isTemporarySibling(path) {
+			continue
+		}
 		sources = append(sources, path)
 		if order.GetStage(path) > 0 {
 			markers[path] = entry.Fingerprint
@@ -201,7 +205,8 @@ func (f *fileSystem) listSources(directory object.Path) ([]object.Path, markerVe
 
 // moveFiles moves objects together with their handles and locks. A source that another client overwrites after its copy
 // counts as a new file, and stays. A commit marker must have its version in mover.ListedMarkers, unless this call stores it.
-func (f *fileSystem) moveFiles(mover *transfer.Mover, pairs []transfer.Pair, callerID uint32) ([]*transfer.Result, error) {
+// unstored are the sources that can vanish, because they were new files whose writer can have been killed since.
+func (f *fileSystem) moveFiles(mover *transfer.Mover, pairs []transfer.Pair, unstored []object.Path, callerID uint32) ([]*transfer.Result, error) {
 	var sources, destinations []object.Path
 	for _, pair := range pairs {
 		sources, destinations = append(sources, pair.Source), append(destinations, pair.Destination)
@@ -228,6 +233,10 @@ func (f *fileSystem) moveFiles(mover *transfer.Mover, pairs []transfer.Pair, cal
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	pairs = slices.DeleteFunc(pairs, func(pair transfer.Pair) bool {
+		s := locked[pair.Source].file
+		return (s == nil || !s.base.Exists()) && slices.Contains(unstored, pair.Source) && f.isAbsent(pair.Source)
+	})
 	results, err := mover.Move(context.Background(), pairs)
 	for _, result := range results {
 		if err == nil || result.IsSourceDeleted {

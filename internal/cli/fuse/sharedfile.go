@@ -68,7 +68,13 @@ func (s *sharedFile) describe(h *handle) fileState {
 		isImmutable:          s.isImmutable.Load(),
 		isMapped:             s.pages.isMapped(),
 		hasOtherOpen:         slices.ContainsFunc(s.handles, func(other *handle) bool { return other != h && other.isWriter }),
+		awaitsOtherClose:     slices.ContainsFunc(s.handles, func(other *handle) bool { return other != h && other.awaitsClose() }),
 	}
+}
+
+// awaitsClose reports whether h has unstored changes, and a close of it is certain to follow.
+func (h *handle) awaitsClose() bool {
+	return h.state.change != changeNone && (len(h.state.writers) > 0 || !h.wasClosed)
 }
 
 // isVisible reports whether lookups return the file instead of the stored version. A mapped file is visible even before its

@@ -81,7 +81,11 @@ func (f *fileSystem) SetAttr(_ <-chan struct{}, in *gofuse.SetAttrIn, out *gofus
 	if hasSize && hasHandle {
 		h := f.handles.get(id)
 		h.path.mu.Lock()
-		if err = f.prepareChangeLocked(h, in.Pid, in.LockOwner); err == nil {
+		err = f.prepareChangeLocked(h, in.Pid, in.LockOwner)
+		if err == nil && h.state.change == changeNone {
+			err = f.checkStoreByNonWriterLocked(h.file) // The truncate command uses its own open.
+		}
+		if err == nil {
 			err = f.truncateLocked(h, in.LockOwner, int64(size))
 		}
 		h.path.unlock()

@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -51,7 +52,7 @@ func (f *fileSystem) writeBackMappings(source object.Path) error {
 	}
 }
 
-// WriteBack is the child process of a rename. It opens and closes each of names, which end in a null byte, and must be on
+// WriteBack is the child process of a rename or a shutdown. It opens and closes each of names, which end in a null byte, and must be on
 // the mount with that device number.
 func WriteBack(device uint64, names io.Reader) error {
 	text, err := io.ReadAll(names)
@@ -59,18 +60,20 @@ func WriteBack(device uint64, names io.Reader) error {
 		return err
 	}
 	for name := range strings.SplitSeq(strings.TrimSuffix(string(text), "\x00"), "\x00") {
-		file, err := os.Open(name)
-		if err != nil {
-			return err
-		}
-		actual, err := readDeviceNumber(fmt.Sprint("/proc/self/fd/", file.Fd()))
-		_ = file.Close()
-		if err != nil {
-			return err
-		}
-		if actual != device {
-			return fmt.Errorf("%s is on the device %d, expected the mount's device %d", name, actual, device)
-		}
+		err = errors.Join(err, writeBackFile(device, name))
 	}
-	return nil
+	return err
+}
+
+func writeBackFile(device uint64, name string) error {
+	file, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	actual, err := readDeviceNumber(fmt.Sprint("/proc/self/fd/", file.Fd()))
+	if err == nil && actual != device {
+		return fmt.Errorf("%s is on the device %d, expected the mount's device %d", name, actual, device)
+	}
+	return err
 }
