@@ -6,7 +6,7 @@ By a model that did not write them, on real mounts and workers, beside release 0
 
 - New: [a commit marker without its files, and a deleted equal write](failed-rename-leaves-marker-without-files.md), after a failed rename.
 - New in part: [an append makes an old checkpoint the newest](append-makes-old-checkpoint-newest.md).
-- Also in 0.2.0: [two renames both succeed](interrupted-renames-both-succeed.md), and [removed directories stay on versitygw with versioning](versioned-versitygw-keeps-removed-directory.md).
+- Also in 0.2.0: [two renames both succeed](interrupted-renames-both-succeed.md), [a long rule keeps an old time](long-staleness-keeps-old-directory-time.md), and [removed directories stay on versitygw with versioning](versioned-versitygw-keeps-removed-directory.md).
 
 ## What held
 
@@ -17,7 +17,7 @@ By a model that did not write them, on real mounts and workers, beside release 0
 - A killed mount's claims expired after 20 s. A rename of 27 s kept its claims while a worker was killed.
 - Rotations with `ls -t` across three mounts kept the newest checkpoints on those three stores, with a key that could write only the renamed names. A rename beyond its grants got `EACCES`.
 
-Not run: Ceph, copies above 5 GiB, sampled directories, and rules with a long staleness.
+Not run: Ceph, copies above 5 GiB, and sampled directories.
 
 ## Verdicts on the changed tests
 
