@@ -185,15 +185,22 @@ func (r *Router) FetchRing(ctx context.Context) (ring.Document, error) {
 	return source.remote.GetRing(ctx)
 }
 
-// refreshFromSeed asks one seed at a time, since each question takes a handshake, and all clients have the same few seeds.
-// It skips the addresses of members, which refreshRing asks.
+// refreshFromSeed asks one seed at a time, since all clients have the same few seeds. A member among them is asked over its own
+// connection, and any other takes a handshake.
 func (r *Router) refreshFromSeed(known *table, faultDuration time.Duration) {
-	seeds := slices.DeleteFunc(slices.Clone(r.seeds), func(seed string) bool { return hasAddress(&known.Document, seed) })
-	if len(seeds) == 0 || !r.isAskingSeed.CompareAndSwap(false, true) {
+	if len(r.seeds) == 0 || !r.isAskingSeed.CompareAndSwap(false, true) {
 		return
 	}
 	defer r.isAskingSeed.Store(false)
-	r.refreshFromAddress(known, seeds[rand.N(len(seeds))])
+	seed := r.seeds[rand.N(len(r.seeds))]
+	if index := slices.IndexFunc(known.targets, func(member *target) bool { return member.address == seed }); index < 0 {
+		r.refreshFromAddress(known, seed)
+	} else if member := known.targets[index]; member.remote != nil && member.isAskedForRing.CompareAndSwap(false, true) {
+		update, err := queryMember(r.ctx, member, known)
+		if member.isAskedForRing.Store(false); err == nil {
+			r.applyUpdate(known, &update, true)
+		}
+	}
 	_ = clock.Sleep(r.ctx, getRepeatDelay(seedInterval, faultDuration))
 }
 

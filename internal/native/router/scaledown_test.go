@@ -11,13 +11,12 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
 )
 
 // Each client has a ring from before the scale-down, in which only its seed still answers. One client can select that member
 // at random, but not all clientCount of them.
-func TestKnownIssueClientSkipsItsSeedAfterScaleDown(t *testing.T) {
+func TestClientAsksItsSeedAfterScaleDown(t *testing.T) {
 	t.Parallel()
 	const removedCount, clientCount, retryTimeout = 200, 16, 5 * time.Second
 	cluster := nativetest.Start(t, 1)
@@ -47,5 +46,7 @@ func TestKnownIssueClientSkipsItsSeedAfterScaleDown(t *testing.T) {
 	editRing(cluster, func(document *ring.Document) { document.Epoch, document.Members = document.Epoch+1, remaining })
 	close(scaledDown)
 	calls.Wait()
-	knownissue.Check(t, failureCount.Load() == 0, "a client gets the new ring from its seed after all other members have left")
+	if failureCount.Load() > 0 {
+		t.Errorf("%d of %d clients have not found the new ring at their seed", failureCount.Load(), clientCount)
+	}
 }
