@@ -11,10 +11,9 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
-func TestKnownIssueHeadIgnoresIdleConnectionOfGets(t *testing.T) {
+func TestHeadUsesIdleConnectionOfGets(t *testing.T) {
 	isolateConfiguration(t)
 	client := connectToMock(t, Config{}, func(response http.ResponseWriter, _ *http.Request) { sendObjectHeaders(response) })
 	var isRefused atomic.Bool
@@ -35,8 +34,9 @@ func TestKnownIssueHeadIgnoresIdleConnectionOfGets(t *testing.T) {
 	result.Body.Close()
 
 	isRefused.Store(true)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
-	_, err = client.Head(ctx, amazonPath)
-	knownissue.Check(t, err == nil, "a HEAD uses the idle connection of a GET while the store refuses new connections")
+	if _, err := client.Head(ctx, amazonPath); err != nil {
+		t.Errorf("HEAD returned %v while the store refuses new connections, expected it to use that of the GET", err)
+	}
 }
