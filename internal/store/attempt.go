@@ -149,7 +149,7 @@ func (c *Client) classifyResult(current *attempt) *object.Error {
 		return nil
 	}
 	failure, bucket := convertError(current.err), current.call.Path.Bucket()
-	c.credentials.discardIfExpired(current.err)
+	c.credentials.discardIfExpired(current.err, c.denials == nil)
 	switch response := getResponse(current.err); {
 	case c.learnRegion(current.ctx, bucket, current.err):
 		// Like a throttled request, it was not applied and its caller sends it again. The rate limit stays as it is.

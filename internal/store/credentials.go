@@ -92,12 +92,12 @@ func isExpiredTokenCode(code string) bool {
 }
 
 // discardIfExpired drops the cached credentials if err says that they have expired, once a second at most. The cache
-// expires them by the local clock, which can be behind the store's. The response to a HEAD has no error code, so
-// status 400 suffices.
-func (p *credentialsProvider) discardIfExpired(err error) {
+// expires them by the local clock, which can be behind the store's. The response to a HEAD has no error code, and its
+// status 400 has many causes, so it suffices only if isControlRequest is true. checkDenial sends one after such a response.
+func (p *credentialsProvider) discardIfExpired(err error, isControlRequest bool) {
 	apiError, ok := errors.AsType[smithy.APIError](err)
 	cache, isCached := p.source.(interface{ Invalidate() })
-	if !ok || !isCached || (!isExpiredTokenCode(apiError.ErrorCode()) && apiError.ErrorCode() != "BadRequest") {
+	if !ok || !isCached || (!isExpiredTokenCode(apiError.ErrorCode()) && (!isControlRequest || apiError.ErrorCode() != "BadRequest")) {
 		return
 	}
 	if dueAt, now := p.nextDiscardAt.Load(), clock.Now(); int64(now) >= dueAt &&
