@@ -2,6 +2,7 @@ package writecache
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sort"
@@ -9,12 +10,14 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/native"
+	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
 )
 
 const (
-	// readTimeout limits the wait for one block. The first timeout ends its assembly, so that readers turn to the store.
+	// readTimeout limits the wait for one block. The first timeout or unreachable worker ends its assembly, so that
+	// readers turn to the store.
 	readTimeout = 3 * time.Second
 	// maxBackgroundBytes is as much as one disk writes at a time.
 	maxBackgroundBytes = 8 * native.BlockSize
@@ -150,7 +153,7 @@ func (s *Service) assembleBlock(a *assembly, index int64, admission blockcache.A
 	ctx, cancel := context.WithTimeout(a.ctx, readTimeout)
 	defer cancel()
 	err := s.readLayout(ctx, a, block.Data, offset)
-	if ctx.Err() != nil {
+	if ctx.Err() != nil || errors.Is(err, rpc.ErrDisconnected) {
 		a.cancel()
 	} else if err == nil {
 		buffer.Put(admission, func() {
