@@ -85,18 +85,30 @@ func (c *call) findRequestError(request *s3api.DeleteRequest, results []error, o
 	return failure.Withf("%s, because of %q: %s", outcome, request.Objects[index].Key, failure.Message)
 }
 
+var errKeyNotAttempted = object.ErrUnavailable.Withf("the key was not attempted, because the store or a worker was unavailable for %d others", deleteConcurrency)
+
 // runForEachKey replaces each nil in results with the result of step. It returns an error that fails the whole request.
+// object.ErrUnavailable can follow a timeout, so it ends its goroutine, and the request waits for only one such timeout.
 func runForEachKey(results []error, step func(index int) error) error {
-	var group errgroup.Group
-	group.SetLimit(deleteConcurrency)
-	for i := range results {
-		if results[i] != nil {
-			continue
+	indexes := make(chan int, len(results))
+	for index, result := range results {
+		if result == nil {
+			results[index] = errKeyNotAttempted
+			indexes <- index
 		}
+	}
+	close(indexes)
+	var group errgroup.Group
+	for range min(deleteConcurrency, len(indexes)) {
 		group.Go(func() error {
-			results[i] = step(i)
-			if errors.Is(results[i], object.ErrNoSuchBucket) || errors.Is(results[i], ErrDropConnection) {
-				return results[i]
+			for index := range indexes {
+				results[index] = step(index)
+				switch err := results[index]; {
+				case errors.Is(err, object.ErrNoSuchBucket), errors.Is(err, ErrDropConnection):
+					return err
+				case errors.Is(err, object.ErrUnavailable):
+					return nil
+				}
 			}
 			return nil
 		})

@@ -2,13 +2,14 @@ package s3server
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/s3/readguard"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 // failingDeleteBackend returns the error of each key. If confirmsClient is true, it first makes the endpoint send status 200.
@@ -53,11 +54,30 @@ func TestFailureOfTheCacheFailsDeleteObjects(t *testing.T) {
 }
 
 // The router returns ErrUnavailable after 30 s of retries, so each call stands for that wait.
-func TestKnownIssueKeysOfABatchWaitInTurn(t *testing.T) {
+func TestKeysOfABatchWaitOnceForAnUnavailableOwner(t *testing.T) {
 	var callCount atomic.Int64
-	_ = runForEachKey(make([]error, 1000), func(int) error {
+	results := make([]error, 1000)
+	_ = runForEachKey(results, func(int) error {
 		callCount.Add(1)
 		return object.ErrUnavailable
 	})
-	knownissue.Check(t, callCount.Load() <= deleteConcurrency, "DeleteObjects waits only once for an unavailable owner")
+	if count := callCount.Load(); count > deleteConcurrency {
+		t.Errorf("%d keys were attempted, expected at most %d", count, deleteConcurrency)
+	}
+	if index := slices.IndexFunc(results, func(err error) bool { return !errors.Is(err, object.ErrUnavailable) }); index >= 0 {
+		t.Errorf("key %d has the result %v, expected %s", index, results[index], object.ErrUnavailable.Code)
+	}
+}
+
+func TestOneUnavailableKeyStopsNoOtherKey(t *testing.T) {
+	results := make([]error, 1000)
+	_ = runForEachKey(results, func(index int) error {
+		if index == 0 {
+			return object.ErrUnavailable
+		}
+		return nil
+	})
+	if err := errors.Join(results[1:]...); err != nil {
+		t.Errorf("the other keys returned %v, expected no error", err)
+	}
 }
