@@ -33,6 +33,8 @@ type home struct {
 	markers     btree.Map[object.Path, *markerRecord]
 	idleMarkers expiryQueue[*markerRecord]
 	markerBytes int64
+	// markerDirectoryBytes is the memory of the registrations that the records hold. It counts a shared one for each record.
+	markerDirectoryBytes int64
 }
 
 func (h *home) initialize(e *Engine) {

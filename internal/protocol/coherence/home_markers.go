@@ -39,6 +39,14 @@ func (m *markerRecord) setVersion(version object.Fingerprint, now clock.Time) {
 	}
 }
 
+// countDirectoryBytes returns the memory of the registrations of the marker's directory and of its ancestors.
+func (m *markerRecord) countDirectoryBytes() (size int64) {
+	for r := m.registration; r != nil; r = r.parent {
+		size += countDirectoryBytes(r.directory)
+	}
+	return size
+}
+
 func (h *home) handleConfirm(from peer.Worker, request *confirmRequest, reply func(*peer.Empty, error)) {
 	h.waitUntilHome(from, getDirectory(request.Directory), func(err error) {
 		if err != nil {
@@ -151,6 +159,7 @@ func (h *home) addMarkerRecord(path object.Path) *markerRecord {
 	h.markers.Set(record.path, record)
 	h.idleMarkers.push(record)
 	h.markerBytes += markerRecordBytes + int64(len(path))
+	h.markerDirectoryBytes += record.countDirectoryBytes()
 	return record
 }
 
@@ -158,6 +167,7 @@ func (h *home) addMarkerRecord(path object.Path) *markerRecord {
 func (h *home) removeMarkerRecord(record *markerRecord) {
 	record.setVersion(object.Fingerprint{}, 0)
 	h.markers.Delete(record.path)
+	h.markerDirectoryBytes -= record.countDirectoryBytes()
 	h.sharer.releaseReference(record.registration)
 	h.markerBytes -= markerRecordBytes + int64(len(record.path))
 }
@@ -173,7 +183,18 @@ func (h *home) expireMarkerRecord(record *markerRecord) (isRemoved bool) {
 // evictMarkerRecords removes the oldest records until the others take at most maxBytes.
 func (h *home) evictMarkerRecords(maxBytes int64) {
 	for h.markerBytes > maxBytes {
-		h.network.CountEvent("marker_evicted")
-		h.removeMarkerRecord(h.idleMarkers.pop())
+		h.evictOldestMarkerRecord()
 	}
+}
+
+// releaseMarkerDirectory removes the oldest record if the registrations of all records can take over maxBytes.
+func (h *home) releaseMarkerDirectory(maxBytes int64) {
+	if h.markerDirectoryBytes > maxBytes {
+		h.evictOldestMarkerRecord()
+	}
+}
+
+func (h *home) evictOldestMarkerRecord() {
+	h.network.CountEvent("marker_evicted")
+	h.removeMarkerRecord(h.idleMarkers.pop())
 }

@@ -114,11 +114,13 @@ func (m *memoryManager) areDirectoriesAbovePercent(percent int64) bool {
 
 // evictDirectories follows each new registration, at its worker and at the home. Beyond their share of the memory, it
 // drops the oldest registrations, however recently they were used, and has the home ask about its oldest records.
+// The record of a marker holds registrations, so the oldest of those go too, down to their own share.
 func (m *memoryManager) evictDirectories() {
 	// A record leaves the queue at the check after the one that asks, and some of the oldest are still needed.
 	const checkCount = 4
 	for count := 0; count < checkCount && m.hasTooManyDirectories(); count++ {
 		m.owner.evictExtendedEntry()
+		m.home.releaseMarkerDirectory(m.getMarkerMemoryLimit())
 		m.sharer.evictRegistration(0)
 		m.home.checkOldestRecord()
 	}
@@ -126,5 +128,9 @@ func (m *memoryManager) evictDirectories() {
 
 // evictMarkerRecords follows each addition of a home's records of markers.
 func (m *memoryManager) evictMarkerRecords() {
-	m.home.evictMarkerRecords(m.config.MemoryLimit * policy.MarkerMemoryPercent / 100)
+	m.home.evictMarkerRecords(m.getMarkerMemoryLimit())
+}
+
+func (m *memoryManager) getMarkerMemoryLimit() int64 {
+	return m.config.MemoryLimit * policy.MarkerMemoryPercent / 100
 }
