@@ -34,7 +34,7 @@ The leases also cover a worker that has not yet learned of its removal.
 
 **Cost.** While an owner's leases have lapsed, the guard's calls are retried for up to 30 s. Lookups and syncs wait then too.
 
-The tester of the final history showed that DeleteObjects takes those 30 s for every 32 keys: 90 s for 96 keys in a store outage, where it had failed at once (`TestKnownIssueKeysOfABatchWaitInTurn`).
+The tester of the final history showed that DeleteObjects takes those 30 s for every 32 keys: 90 s for 96 keys in a store outage, where it had failed at once ([fixed since](bulk-delete-waited-in-turn.md)).
 An attempt skipped the remaining keys after the first `NotOwner`. Its unit test passed, but the tester's script still took 90 s, because the router turns that error into `ServiceUnavailable`.
 Skipping after every such error was not tried. The fix of the leases stays, since it prevents a loss.
 

@@ -19,7 +19,7 @@ kept idle connections also contribute to that.
 **Cost.** While a worker lacks connections, it opens up to five per second, and each witness about half as many. One whose open connections
 still answer stays in the ring, with only those.
 
-## It returned for HEADs and LISTs (open)
+## It returned for HEADs and LISTs
 
 The tester's script closes the listener between one of three workers and the store, under 32 closed-loop readers of cold objects. The open connections keep working. It ran on two shared cores.
 
@@ -35,6 +35,10 @@ After about 30 s, that worker's HEADs began to fail with 503, each after 15 s. I
 **Cause.** Since `f3c5eb75`, HEADs and LISTs have their own pool of connections. Once that is empty, they only dial, and never take an idle connection of the GETs. By reading, the answered GETs
 keep `LacksConnections` false, so the worker does not drain.
 
-**Not tried.** `listTransport` could pass a request to its `template` when the dial fails. `TestKnownIssueHeadIgnoresIdleConnectionOfGets` is marked as expected to fail, and its promise holds with one pool.
-By reading, that is not enough. After a dial that times out, the template would dial again, so failures would come further apart than `connectionFailureRetention` assumes, and `LacksConnections` could lapse between them.
-One pool is the rule that holds, and gives up the [gain of the second](../cost-of-an-operation.md). The bug was found after the final measurements, so neither was changed.
+**Fix.** Every request uses one pool again, and `listTransport` is deleted. On three shared cores, the script had 26 failed reads before that and none after it, in one run each.
+`TestHeadUsesIdleConnectionOfGets` was marked as expected to fail until then.
+
+**Rejected.** `listTransport` could have passed a request to the other pool when its dial failed. By reading, after a dial that times out that pool would dial again,
+so failures would come further apart than `connectionFailureRetention` assumes, and `LacksConnections` could lapse between them.
+
+**Cost.** The [gain of the second pool](../cost-of-an-operation.md), which was 115 against 111 µs per operation in one pair of runs. It was not measured again.
