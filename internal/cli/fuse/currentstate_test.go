@@ -31,6 +31,7 @@ func TestRepliesFollowTheCurrentState(t *testing.T) {
 	f.runInDirectory("sidecar-reader", testSidecarReaderKeepsOneVersion)
 	f.runInDirectory("file-over-listed-directory", testFileOverListedDirectory)
 	f.runInDirectory("listing-after-lookup", testFirstListingAfterLookup)
+	f.runInDirectory("lookup-of-own-directory", testLookupOfOwnDirectory)
 	f.runInDirectory("failed-listing", testFailedListingIsNoEnd)
 	f.runInDirectory("bound-file", testOpenOfBoundFile)
 	f.runInDirectory("open-beside-overwrites", testOpenBesideOverwrites)
@@ -108,6 +109,18 @@ func testFirstListingAfterLookup(f fixture) {
 	for _, directory := range []string{"read/batch", "stat/batch"} {
 		f.putDirectly(directory+"/b", "x")
 		f.checkNames(directory, "a", "b")
+	}
+}
+
+// An internal listing of a new directory always reaches the store, so a lookup uses a key that the mount has written.
+func testLookupOfOwnDirectory(f fixture) {
+	f.runShell("mkdir -p run/step")
+	getCount := f.countRequests("run/", "ListObjectsV2")
+	for range 10 {
+		f.check(unix.Access(f.getPath("run/step"), unix.F_OK))
+	}
+	if count := getCount(); count > 0 {
+		f.Fatalf("ten lookups sent %d LIST requests, expected none", count)
 	}
 }
 

@@ -36,7 +36,9 @@ func (f *fileSystem) Mkdir(_ <-chan struct{}, in *gofuse.MkdirIn, name string, o
 			f.nodes.recordKey(path)
 			f.missCredits.recordMiss(path) // Its files are about to be created.
 			f.directoryTimes.recordChange(getParent(path), path)
-			f.fillEntry(f.nodes.reference(nodeKey{path: path}), path, out)
+			n := f.nodes.reference(nodeKey{path: path})
+			n.descendant.Store(new(object.Path)) // The marker's relative path is empty.
+			f.fillEntry(n, path, out)
 		}
 		return err
 	})

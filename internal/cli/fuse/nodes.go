@@ -47,7 +47,7 @@ type node struct {
 	// isCached is set once the kernel has been allowed to cache the entry of a directory.
 	isCached         atomic.Bool
 	totalLookupCount atomic.Int64
-	// descendant is the relative path of a file under a directory, or nil. Its stat saves a listing.
+	// descendant is the relative path of a key under a directory, or nil. Its stat saves a listing.
 	descendant atomic.Pointer[object.Path]
 	// isUsed is set if a directory was used since the last sweep.
 	isUsed atomic.Bool
@@ -223,6 +223,7 @@ func (t *nodeTable) findDirectory(path object.Path) *node { return t.find(nodeKe
 
 // recordKey notes that the store holds path, so that the directories above it are no longer empty.
 func (t *nodeTable) recordKey(path object.Path) {
+	t.recordDescendant(path)
 	for directory := getParent(path); directory != ""; directory = getParent(directory) {
 		if n := t.findDirectory(directory); n != nil {
 			n.emptiedAt.Store(0)
