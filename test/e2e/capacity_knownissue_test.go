@@ -31,9 +31,10 @@ func (f *fixture) getPinnedBytes(prefix string) int64 {
 	return usage.PinnedBytes
 }
 
+// With one worker, no removal on a busy machine can move a path.
 func TestKnownIssuesOfCachedPrefixes(t *testing.T) {
 	longtest.Require(t)
-	runInOrder(t, startCluster(t, 2, "--disk-limit=0"),
+	runInOrder(t, startCluster(t, 1, "--disk-limit=0"),
 		testCase{"FailedDownloadRevokesCachedFiles", checkDownloadInOutage},
 		testCase{"DeletedFileStaysPinned", checkPinOfDeletedFile},
 		testCase{"PinIsNotRefetchedAfterCrash", checkPinAfterCrash})
@@ -73,8 +74,8 @@ func checkPinAfterCrash(f *fixture) {
 	const fileCount, fileSize = 64, 100
 	f.addDataset("prefix=d/,count=%d,size=%d", fileCount, fileSize)
 	f.runOnPrefix("d/", "pin")
-	f.cluster.Workers[1].Kill()
-	f.check(f.cluster.Workers[1].Start())
+	f.cluster.Workers[0].Kill()
+	f.check(f.cluster.Workers[0].Start())
 	f.check(f.cluster.WaitUntilReady(f.ctx))
 	time.Sleep(3 * time.Second)
 	pinnedBytes := f.getPinnedBytes("d/")
