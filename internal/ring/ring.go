@@ -17,7 +17,7 @@ import (
 
 // FormatVersion is the version of the ring document's JSON format. It also changes with the protocol between workers, since
 // those of two formats never share a ring.
-const FormatVersion = 6
+const FormatVersion = 7
 
 // MaxWeight is the largest Member.Weight. A placement costs one multiplication per unit of weight in the ring.
 const MaxWeight = 16

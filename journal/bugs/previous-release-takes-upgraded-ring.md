@@ -7,4 +7,10 @@ logged "none answers this worker: check --advertise-host, the TLS settings and t
 
 **Cause.** `rpc.FormatVersion` was raised and `ring.FormatVersion` was not. So 0.2.0 accepts the new ring document, and `checkFormat` does not recognize the old one.
 
-**Open.** `TestKnownIssuePreviousReleaseHasTheSameRingFormat` shows it. `TestUpgrade` fails with 0.2.0 for this reason, and also because it expects protocol version 2 of the earlier release.
+**Fix.** The ring format is 7. `TestUpgrade` now takes the earlier protocol version from that release's ring format, and passes with 0.2.0. It had only been edited for the new
+version number, and nobody had run it, since it is skipped without `-previous-binary`.
+
+**Tests.** `TestPreviousFormatIsAcceptedOnceItsWorkersHaveStopped` has a worker of 0.2.0, and `TestRingFormatChangesWithTheProtocol` fails if the protocol version is raised alone.
+A worker of 0.2.0 wrote `ring-format-6.json`.
+
+**Cost.** A rollback must delete `ring.json`.

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/store"
@@ -22,6 +23,9 @@ import (
 )
 
 var previousBinary = flag.String("previous-binary", "", "executable of an earlier release, for TestUpgrade, which is skipped by default")
+
+// protocolVersions has the protocol version of each earlier release, by its ring format.
+var protocolVersions = map[int]int{1: 2, 2: 2, 3: 2, 4: 2, 6: 5}
 
 // TestUpgrade follows the changelog's steps, after a rolling update by mistake and with one worker left running, and
 // then rolls back. The clients of each release are refused by the workers of the other.
@@ -81,9 +85,14 @@ func TestUpgrade(t *testing.T) {
 	}
 	checkPreviousClients("before")
 	run(*previousBinary, "pin", "s3://"+h.Bucket+"/d/")
-	expectRefusal(current, "the worker has protocol version 2, and this program has version 6")
 	before, err := h.readDocument()
 	h.check(err)
+	previousVersion, isKnown := protocolVersions[before.FormatVersion]
+	if !isKnown {
+		t.Fatalf("-previous-binary writes ring format %d, expected a key of %v", before.FormatVersion, protocolVersions)
+	}
+	mismatch := fmt.Sprintf("has protocol version %d, and this program has version %d", previousVersion, rpc.FormatVersion)
+	expectRefusal(current, "the worker "+mismatch)
 
 	forgotten := h.Workers[0]
 	// A client without cluster identities that meets the new protocol at a member's address fails, and asks for no new ring.
@@ -116,13 +125,17 @@ func TestUpgrade(t *testing.T) {
 	if err != nil || after.FormatVersion != ring.FormatVersion || after.ClusterID != before.ClusterID {
 		t.Fatalf("the ring is %+v (%v), expected format %d and the cluster ID %s", after, err, ring.FormatVersion, before.ClusterID)
 	}
-	expectRefusal(*previousBinary, "has protocol version 5, expected 2")
+	previousRefusal := fmt.Sprintf("the worker has protocol version %d, and this program has version %d", rpc.FormatVersion, previousVersion)
+	if before.FormatVersion < 6 {
+		previousRefusal = fmt.Sprintf("has protocol version %d, expected %d", rpc.FormatVersion, previousVersion)
+	}
+	expectRefusal(*previousBinary, previousRefusal)
 	ctx, cancel = context.WithTimeout(t.Context(), 3*time.Second) // The gateway can retry for longer.
 	defer cancel()
 	if _, err := previousGateway.Put(ctx, path, storetest.NewBody("refused"), object.PutOptions{}); err == nil {
 		t.Error("a write through the gateway of the previous release has succeeded")
 	}
-	waitForLog(h.Workers[1], "the client has protocol version 2, and this program has version 6")
+	waitForLog(h.Workers[1], "the client "+mismatch)
 	if content, pins := run(current, "cat", "s3://"+string(path)), run(current, "pin"); content != "after the upgrade" || pins != "s3://"+h.Bucket+"/d/\n" {
 		t.Errorf("the object is %q and the pins are %q, expected the last acknowledged write and the pin of the previous release", content, pins)
 	}
@@ -143,5 +156,5 @@ func TestUpgrade(t *testing.T) {
 	h.check(h.WaitUntilReady(t.Context()))
 	checkPreviousClients, _ = startClients(*previousBinary)
 	checkPreviousClients("after the rollback")
-	expectRefusal(current, "the worker has protocol version 2")
+	expectRefusal(current, "the worker "+mismatch)
 }

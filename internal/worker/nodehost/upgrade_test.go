@@ -7,12 +7,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
 )
 
 func TestPreviousFormatIsAcceptedOnceItsWorkersHaveStopped(t *testing.T) {
 	earlier, current := nativetest.StartWorkerOfVersion(t, 2), nativetest.Start(t, 1).GetAddresses()[0]
+	previous := nativetest.StartWorkerOfVersion(t, 5) // 0.2.0
 	stopped := nativetest.Listen(t)
 	nativetest.Check(t, stopped.Close())
 	documents := &DocumentStore{Dial: nativetest.Peer}
@@ -25,10 +27,12 @@ func TestPreviousFormatIsAcceptedOnceItsWorkersHaveStopped(t *testing.T) {
 		{3, current, ""},
 		{4, current, ""},
 		{5, current, ""},
+		{6, current, ""},
 		{1, earlier, "runs an earlier release"},
 		{2, earlier, "runs an earlier release"},
 		{3, earlier, "runs an earlier release"},
-		{4, earlier, earlier + " runs an earlier release (ring format 4 and protocol version 2, expected 6 and 6)"},
+		{4, earlier, earlier + " runs an earlier release (ring format 4 and protocol version 2, expected 7 and 6)"},
+		{6, previous, previous + " runs an earlier release (ring format 6 and protocol version 5, expected 7 and 6)"},
 		{0, current, "format_version is 0"},
 		{ring.FormatVersion, earlier, ""},
 		{ring.FormatVersion + 1, current, fmt.Sprint("format_version is ", ring.FormatVersion+1)},
@@ -38,6 +42,14 @@ func TestPreviousFormatIsAcceptedOnceItsWorkersHaveStopped(t *testing.T) {
 		if (err == nil) != (test.expectedError == "") || !strings.Contains(fmt.Sprint(err), test.expectedError) {
 			t.Errorf("%+v: checkFormat returned %v", test, err)
 		}
+	}
+}
+
+// A worker of an earlier protocol would otherwise accept the ring document, and could exclude the upgraded workers.
+func TestRingFormatChangesWithTheProtocol(t *testing.T) {
+	firstRingFormats := map[int]int{5: 6, 6: 7} // by protocol version
+	if expected, ok := firstRingFormats[rpc.FormatVersion]; !ok || ring.FormatVersion < expected {
+		t.Errorf("protocol version %d has ring format %d, expected a new format and its entry in %v", rpc.FormatVersion, ring.FormatVersion, firstRingFormats)
 	}
 }
 
