@@ -53,43 +53,65 @@ func (m *Mover) replaceEqualCopy(ctx context.Context, pair Pair, options client.
 	return version, err == nil
 }
 
-// RemoveCopies undoes a Move with CheckClaim that has failed before its last copy, so that it can be repeated. It leaves the
-// destination kept, which existed before. It removes nothing if the failure shows that another client writes the destinations
-// or removes the sources: that can be a move without a claim, which relies on an equal copy.
-func (m *Mover) RemoveCopies(ctx context.Context, results []*Result, kept object.Path) error {
-	isUncopied := func(result *Result) bool { return result.CopyETag.IsZero() }
-	showsOtherClient := func(result *Result) bool {
-		return errors.Is(result.err, ErrDestinationExists) || errors.Is(result.err, object.ErrNotFound)
+// readCopyTime sets result.copiedAt after a multipart copy, whose response has no Last-Modified. A failure only keeps
+// RemoveCopies from removing that copy.
+func (m *Mover) readCopyTime(ctx context.Context, result *Result) {
+	ctx, cancel := m.limitRequest(ctx)
+	defer cancel()
+	if current, err := m.Client.Stat(ctx, result.Destination); err == nil && current.ETag == result.CopyETag {
+		result.copiedAt = current.LastModified
 	}
-	if !slices.ContainsFunc(results, isUncopied) || slices.ContainsFunc(results, showsOtherClient) {
+}
+
+// RemoveCopies undoes a Move with CheckClaim that has failed before its last copy, so that it can be repeated. It leaves the
+// destination kept, which existed before, and any copy of unknown outcome, which it cannot tell from another client's write.
+//
+// It removes nothing if that is the copy of a commit marker, which the store can still apply. Nor does it if the failure shows
+// that another client writes the destinations or removes the sources: that can be a move without a claim, which relies on an
+// equal copy. It stops with ErrDestinationExists at a copy that another client has replaced.
+func (m *Mover) RemoveCopies(ctx context.Context, results []*Result, kept object.Path) error {
+	order := NewMarkerOrder(m.Client)
+	isUncopied := func(result *Result) bool { return result.CopyETag.IsZero() }
+	needsCopies := func(result *Result) bool {
+		isUnknownMarker := isUncopied(result) && result.MayHaveChanged() && order.GetStage(result.Destination) > 0
+		return isUnknownMarker || errors.Is(result.err, ErrDestinationExists) || errors.Is(result.err, object.ErrNotFound)
+	}
+	if !slices.ContainsFunc(results, isUncopied) || slices.ContainsFunc(results, needsCopies) {
 		return nil
 	}
 	var copies []*Result
 	for _, result := range results {
-		if result.MayHaveChanged() && result.Destination != kept {
-			copied := *result
-			if isUncopied(result) { // Its outcome is unknown, and only the source's ETag can identify it.
-				copied.CopyETag = result.SourceInfo.ETag
-			}
-			copies = append(copies, &copied)
+		if !isUncopied(result) && result.Destination != kept {
+			copies = append(copies, new(*result))
 		}
 	}
-	return runStages(groupForDeleting(NewMarkerOrder(m.Client), copies, (*Result).getDestination), func(result *Result) error {
-		return m.retry(ctx, isUnapplied, func() error {
-			err := m.runIdempotent(ctx, func(ctx context.Context) error {
-				_, err := statCurrentVersion(ctx, m.Client, result.Source)
-				return err
-			})
-			if err == nil {
-				err = m.checkClaim(ctx)
-			}
-			if err == nil {
-				err = DeleteVersion(ctx, m.Client, result.Destination, result.CopyETag, object.RetainDefault)
-			}
-			if errors.Is(err, object.ErrPreconditionFailed) {
-				return nil
-			}
-			return err
-		})
+	return runStages(groupForDeleting(order, copies, (*Result).getDestination), func(result *Result) error {
+		err := m.retry(ctx, isUnapplied, func() error { return m.removeCopy(ctx, result) })
+		if errors.Is(err, object.ErrPreconditionFailed) {
+			return ErrDestinationExists
+		}
+		return err
 	})
+}
+
+// removeCopy returns object.ErrPreconditionFailed if the destination has another ETag or a later Last-Modified than the copy.
+func (m *Mover) removeCopy(ctx context.Context, result *Result) error {
+	var current object.Info
+	err := m.runIdempotent(ctx, func(ctx context.Context) (err error) {
+		if _, err = statCurrentVersion(ctx, m.Client, result.Source); err != nil {
+			return err
+		}
+		current, err = m.headCurrentVersion(ctx, result.Destination)
+		return ignoreNotFound(err)
+	})
+	if err != nil || !current.Exists() {
+		return err
+	}
+	if current.ETag != result.CopyETag || current.LastModified > result.copiedAt {
+		return object.ErrPreconditionFailed
+	}
+	if err := m.checkClaim(ctx); err != nil {
+		return err
+	}
+	return ignoreNotFound(deleteIfMatch(ctx, m.Client, result.Destination, current.ETag, client.DeleteOptions{IfSameWrite: current}))
 }

@@ -58,6 +58,8 @@ type Result struct {
 	IsSourceDeleted bool
 	// WasSourceAbsent is true if another client has removed the source between its copy and its deletion.
 	WasSourceAbsent bool
+	// copiedAt is the Last-Modified of the copy, or 0 if it is unknown.
+	copiedAt int64
 	// retention is that of the deletion of the source.
 	retention client.Retention
 	// err is the failure of the pair's last step.
@@ -241,7 +243,7 @@ func (m *Mover) copyObject(ctx context.Context, result *Result, send func() (cli
 	return m.retry(ctx, isUnapplied, func() error {
 		copied, err := send()
 		if err == nil {
-			result.CopyETag = copied.ETag
+			result.CopyETag, result.copiedAt = copied.ETag, copied.LastModified
 		}
 		return err
 	})
@@ -280,6 +282,9 @@ func (m *Mover) copyCurrentVersion(ctx context.Context, result *Result) error {
 				}
 				return m.Client.CopyIf(ctx, result.Destination, result.Source, options)
 			})
+		}
+		if err == nil && m.CheckClaim != nil && result.copiedAt == 0 {
+			m.readCopyTime(ctx, result)
 		}
 		if !errors.Is(err, object.ErrPreconditionFailed) {
 			return err
