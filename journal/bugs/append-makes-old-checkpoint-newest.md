@@ -1,10 +1,17 @@
 # An append to an old checkpoint makes a rotation delete the newest
 
-**Found by** the tester of the mount's renames. It is open, and came with [the new directory times](rewritten-directory-kept-its-time.md), whose manual states the rule.
+**Found by** the tester of the mount's renames. It came with [the new directory times](rewritten-directory-kept-its-time.md).
 
 **How it showed.** On one mount, `echo accuracy >> step-1/metrics` and then `ls -t | tail -n +2 | xargs rm -r` deleted `step-2`, with no copy in the trash. A local disk keeps it.
 Release 0.2.0 kept it too if the mount had run `stat` on `step-1` before the append, and deleted it otherwise.
 
 **Cause.** `directoryTime.recordWrite` advances the time for every newer Last-Modified. The store cannot tell an overwrite from a replacement, but a mount can for its own writes.
 
-**Test.** `TestKnownIssueAppendAdvancesDirectoryTime`.
+**Fix.** The mount records its own overwrites, and dates such a file for its directory by the version that it replaced. The record begins before the upload, since a concurrent `stat` would
+advance the time for good. It holds the new ETag and the first Last-Modified seen with it, so that no clocks are compared.
+
+**Cost.** No request, and a record for each of the last 65,536 to 131,072 overwritten files. I did not time it.
+
+**Limits.** Other mounts, and this one after a restart, still see a newer time. Another client's write of the same bytes counts as this mount's if it precedes the next `stat` of the directory.
+
+**Tests.** `TestOwnAppendLeavesDirectoryTime`, and `TestNamespace/directory-times`, which has its overwrite and append after the reference `stat` again. Both failed without the fix.

@@ -24,5 +24,5 @@ Not run: Ceph, copies above 5 GiB, and sampled directories.
 | Test | Verdict |
 |---|---|
 | `directory-changed-elsewhere` | Justified: another client's overwrite looks like a replacement. It is as strict in the other direction. |
-| `directory-times` | Stricter for renames. **Looser** for this mount's own overwrite and append, which it no longer checks, although the fix does not require that. `TestKnownIssueAppendAdvancesDirectoryTime` now has that assertion. |
+| `directory-times` | Stricter for renames. **Looser** for this mount's own overwrite and append, which it no longer checks, although the fix does not require that. That assertion has since been restored. |
 | `connectFixture` | No change of behavior. |

@@ -36,11 +36,10 @@ func testDirectoryTimes(f fixture) {
 		}
 	}
 	f.runShell("echo > d/f; mkdir d/e")
-	f.runShell("echo a > d/f; echo b >> d/f")
 	expected := f.getModificationTime("d")
 	waitForNextSecond()
 	f.runShell("mkdir -p renamed/e; rm -r renamed")
-	f.runShell("cat d/f; ls d; echo > d/e/f")
+	f.runShell("echo a > d/f; echo b >> d/f; cat d/f; ls d; echo > d/e/f")
 	expectedInner := f.getModificationTime("d/e")
 	waitForNextSecond()
 	f.runShell("mv d renamed")

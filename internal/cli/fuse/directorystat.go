@@ -110,7 +110,10 @@ func (f *fileSystem) summarizeEntries(
 			subdirectories = append(subdirectories, object.NewPath(directory.Bucket(), entry.Key))
 		} else {
 			entries.fileHash += nameHash
-			entries.newestAt = max(entries.newestAt, entry.LastModified*int64(time.Second))
+			if entry.LastModified*int64(time.Second) > entries.newestAt {
+				writtenAt := f.directoryTimes.dateFile(object.NewPath(directory.Bucket(), entry.Key), entry.Fingerprint)
+				entries.newestAt = max(entries.newestAt, writtenAt*int64(time.Second))
+			}
 		}
 	}
 	return entries, subdirectories, true, nil
@@ -135,14 +138,14 @@ func (f *fileSystem) dateSubdirectories(ctx context.Context, subdirectories []ob
 func (f *fileSystem) readFirstKeyTime(ctx context.Context, directory object.Path) (int64, error) {
 	if known := f.directoryTimes.getFirstKey(directory); known.version.Exists() {
 		if version, _ := f.statFileContext(ctx, known.path); version == known.version {
-			return version.LastModified, nil
+			return f.directoryTimes.dateFile(known.path, version), nil
 		}
 	}
 	found, err := f.findFirstKey(ctx, directory)
 	if err == nil {
 		f.directoryTimes.setFirstKey(directory, found)
 	}
-	return found.version.LastModified, err
+	return f.directoryTimes.dateFile(found.path, found.version), err
 }
 
 // findFirstKey returns a zero result for an empty directory.

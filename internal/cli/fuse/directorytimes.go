@@ -34,6 +34,15 @@ type directoryTime struct {
 	renamedAt int64
 }
 
+// ownOverwrite is this mount's last overwrite of a file, which is no change of its directory.
+type ownOverwrite struct {
+	// etag is zero during the upload, when any version can be its result.
+	etag object.ETag
+	// writtenAt is the first Last-Modified that the mount has seen with etag, or 0. replacedAt dates the file for its
+	// directory. Both are Unix seconds.
+	writtenAt, replacedAt int64
+}
+
 // directoryTimes supplies the modification times of directories, which the store lacks. It outlives the kernel's inodes.
 // A time advances only with a change, and to the time of that change where it is known: programs that keep their newest
 // checkpoint sort by it, and tar fails if it changes.
@@ -45,14 +54,65 @@ type directoryTimes struct {
 	byHash *recentmap.Map[uint64, directoryTime]
 	// firstKeyByHash has the key that dates each subdirectory for its parent.
 	firstKeyByHash *recentmap.Map[uint64, nodeKey]
-	recent         recentTimes
+	// overwriteByHash is indexed by the hash of a file's path.
+	overwriteByHash *recentmap.Map[uint64, ownOverwrite]
+	recent          recentTimes
 }
 
 func newDirectoryTimes() *directoryTimes {
 	return &directoryTimes{
 		mountedAt: time.Now().Truncate(time.Second).UnixNano(), byHash: recentmap.New[uint64, directoryTime](directoryTimeCount),
-		firstKeyByHash: recentmap.New[uint64, nodeKey](directoryTimeCount),
+		firstKeyByHash: recentmap.New[uint64, nodeKey](directoryTimeCount), overwriteByHash: recentmap.New[uint64, ownOverwrite](directoryTimeCount),
 	}
+}
+
+// beginOverwrite precedes an upload that replaces base. finish takes the new ETag, which is zero after a failure.
+func (t *directoryTimes) beginOverwrite(path object.Path, base object.Fingerprint) (finish func(object.ETag)) {
+	if !base.Exists() {
+		return func(object.ETag) {}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	previous, hasPrevious := t.overwriteByHash.Lookup(path.Hash())
+	replacedAt := base.LastModified
+	if hasPrevious && previous.etag == base.ETag { // After an upload, base has a time of the local clock.
+		replacedAt = previous.replacedAt
+	}
+	t.overwriteByHash.Set(path.Hash(), ownOverwrite{replacedAt: replacedAt})
+	return func(etag object.ETag) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		switch {
+		case !etag.IsZero():
+			t.overwriteByHash.Set(path.Hash(), ownOverwrite{etag: etag, replacedAt: replacedAt})
+		case hasPrevious:
+			t.overwriteByHash.Set(path.Hash(), previous)
+		default:
+			t.overwriteByHash.Delete(path.Hash())
+		}
+	}
+}
+
+// dateFile returns the Last-Modified of version, or that of the version before this mount's overwrites if they have made it.
+func (t *directoryTimes) dateFile(path object.Path, version object.Fingerprint) int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.dateFileLocked(path, version)
+}
+
+func (t *directoryTimes) dateFileLocked(path object.Path, version object.Fingerprint) int64 {
+	overwrite, isOwn := t.overwriteByHash.Lookup(path.Hash())
+	if isOwn && !overwrite.etag.IsZero() {
+		isOwn = overwrite.etag == version.ETag && version.LastModified <= cmp.Or(overwrite.writtenAt, version.LastModified)
+		if isOwn {
+			overwrite.writtenAt = cmp.Or(overwrite.writtenAt, version.LastModified)
+			t.overwriteByHash.Set(path.Hash(), overwrite)
+		}
+	}
+	if isOwn {
+		return min(overwrite.replacedAt, version.LastModified)
+	}
+	return version.LastModified
 }
 
 func (t *directoryTimes) getFirstKey(directory object.Path) nodeKey {
@@ -137,7 +197,7 @@ func (t *directoryTimes) moveDirectory(source, destination object.Path, moved []
 			if isFirstKey = !isRecorded; isFirstKey {
 				record = t.getLocked(directory)
 			}
-			record.recordWrite(result.SourceInfo.LastModified * int64(time.Second))
+			record.recordWrite(t.dateFileLocked(result.Source, result.SourceInfo.Fingerprint) * int64(time.Second))
 			records[directory] = record
 		}
 	}

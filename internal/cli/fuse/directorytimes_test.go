@@ -86,6 +86,15 @@ func TestKnownIssuesOfDirectoryTimes(t *testing.T) {
 	f.runInDirectory("misordered-delete-elsewhere", testMisorderedDeleteElsewhere)
 	f.runInDirectory("change-beyond-sample", testChangeBeyondSample)
 	f.runInDirectory("rename-elsewhere", testTimesAfterRenameElsewhere)
+	f.runInDirectory("append-elsewhere", testTimesAfterAppendElsewhere)
+}
+
+func testTimesAfterAppendElsewhere(f fixture) {
+	f.writeTwoCheckpoints("run")
+	f.runShell("echo accuracy >> run/step-9/rank-0/model")
+	other := f.startOwnMount()
+	isOrdered := other.getModificationTime("run/step-9").Before(other.getModificationTime("run/step-10"))
+	knownissue.Check(f.T, isOrdered, "another mount's append to a file leaves the time of its directory")
 }
 
 func (f fixture) writeSampledDirectory(directory string) {

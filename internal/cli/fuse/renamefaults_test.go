@@ -13,19 +13,29 @@ import (
 	"github.com/loxbridge/ringcache/internal/tools/localcluster"
 )
 
-func TestKnownIssuesOfInterruptedRenames(t *testing.T) {
+func TestFailedRenameRemovesOnlyItsCopies(t *testing.T) {
 	if clustertest.DelegateToOwnProcess(t) {
 		return
 	}
 	f := startCluster(t).startMount()
 	f.runInDirectory("late-marker-copy", func(f fixture) { f.checkMarkerAfterFault(emulator.FaultApplyLate, 0) })
 	f.runInDirectory("equal-write-of-destination", testFailedRenameKeepsEqualWrite)
+	f.runInDirectory("rewritten-marker", testFailedRenameKeepsFilesOfRewrittenMarker)
+	f.runInDirectory("unknown-outcome-of-file", testRenameAfterUnappliedCopy)
+}
+
+func TestKnownIssuesOfInterruptedRenames(t *testing.T) {
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
+	f := startCluster(t).startMount()
+	f.runInDirectory("equal-write-in-same-second", testEqualWriteInSecondOfCopy)
 	f.runInDirectory("failed-delete", testTwoRenamesWithFailedDelete)
 	f.runInDirectory("rewritten-source", testTwoRenamesOfRewrittenSource)
 }
 
 // With SSE-KMS, a copy has another ETag than its source.
-func TestKnownIssueLostMarkerCopyResponseWithKMS(t *testing.T) {
+func TestLostMarkerCopyResponseWithKMS(t *testing.T) {
 	if clustertest.DelegateToOwnProcess(t) {
 		return
 	}
@@ -48,19 +58,57 @@ func (f fixture) checkMarkerAfterFault(kind emulator.FaultKind, count int64) {
 	f.Logf("the rename returned %v", syscall.Rename(f.getPath("tmp"), f.getPath("out")))
 	f.check(f.control.WaitForFault(f.Context(), id, 1))
 	f.clearFaults()
-	isConsistent := f.readStored("out/_SUCCESS") == absent || f.readStored("out/part") == "x"
-	knownissue.Check(f.T, isConsistent, "a failed rename leaves no commit marker without its files")
+	if f.readStored("out/_SUCCESS") != absent {
+		f.checkStored("out/part", "x")
+	}
+}
+
+// failRename calls write while the rename of tmp to out waits for its copy of failedName, which the store then refuses.
+func (f fixture) failRename(failedName string, write func()) {
+	_, err := f.control.AddFault(f.Context(), emulator.Fault{
+		Kind: emulator.FaultError, Status: 403, Prefix: f.getObjectPath("out/" + failedName), Operations: []string{"CopyObject"},
+	})
+	f.check(err)
+	finish := f.startRename("tmp", "out", "CopyObject", "out/"+failedName)
+	write()
+	f.checkError(finish(), syscall.EACCES)
 }
 
 func testFailedRenameKeepsEqualWrite(f fixture) {
 	f.put("tmp/config", []byte("x"))
 	f.put("tmp/_SUCCESS", nil)
-	f.addKeyFault(emulator.FaultError, 0, "CopyObject", "out/_SUCCESS")
-	finish := f.startRename("tmp", "out", "CopyObject", "out/_SUCCESS")
+	f.failRename("_SUCCESS", func() {
+		waitForNextSecond()
+		f.put("out/config", []byte("x"))
+	})
+	f.checkStored("out/config", "x")
+}
+
+func testFailedRenameKeepsFilesOfRewrittenMarker(f fixture) {
+	for _, key := range []string{"tmp/d/part", "tmp/d/_SUCCESS", "tmp/_SUCCESS"} {
+		f.put(key, []byte("x"))
+	}
+	f.failRename("_SUCCESS", func() { f.put("out/d/_SUCCESS", []byte("other")) })
+	f.checkStored("out/d/_SUCCESS", "other")
+	f.checkStored("out/d/part", "x")
+}
+
+func testRenameAfterUnappliedCopy(f fixture) {
+	f.put("tmp/a", []byte("x"))
+	f.put("tmp/b", []byte("x"))
+	f.addKeyFault(emulator.FaultError, 0, "CopyObject", "out/b")
+	f.checkError(syscall.Rename(f.getPath("tmp"), f.getPath("out")), syscall.EIO)
+	f.clearFaults()
+	f.check(syscall.Rename(f.getPath("tmp"), f.getPath("out")))
+	f.checkNames("out", "a", "b")
+}
+
+func testEqualWriteInSecondOfCopy(f fixture) {
+	f.put("tmp/config", []byte("x"))
+	f.put("tmp/_SUCCESS", nil)
 	waitForNextSecond()
-	f.put("out/config", []byte("x"))
-	f.checkError(finish(), syscall.EIO)
-	knownissue.Check(f.T, f.readStored("out/config") == "x", "a failed rename keeps another client's write of the same bytes")
+	f.failRename("_SUCCESS", func() { f.put("out/config", []byte("x")) })
+	knownissue.CheckRace(f.T, f.readStored("out/config") == "x", "a failed rename keeps an equal write in the second of its copy")
 }
 
 // startFileRename returns once the store has copied "job" to destination. The rename continues when the fault holdID is removed.
@@ -119,7 +167,7 @@ func TestKnownIssueRenameIsPausedDuringDeletions(t *testing.T) {
 	knownissue.Check(t, <-result != nil || err != nil, "only one of two renames of a directory succeeds")
 }
 
-func TestKnownIssueAppendAdvancesDirectoryTime(t *testing.T) {
+func TestOwnAppendLeavesDirectoryTime(t *testing.T) {
 	if clustertest.DelegateToOwnProcess(t) {
 		return
 	}
@@ -130,6 +178,15 @@ func TestKnownIssueAppendAdvancesDirectoryTime(t *testing.T) {
 		waitForNextSecond()
 	}
 	f.runShell("echo accuracy >> step-1/metrics")
-	isOrdered := f.getModificationTime("step-1").Before(f.getModificationTime("step-2"))
-	knownissue.Check(t, isOrdered, "this mount's append to a file leaves the time of its directory")
+	f.checkOlder("step-1", "step-2")
+	f.runShell("echo again > step-1/metrics; mv step-1 renamed")
+	f.checkOlder("renamed", "step-2")
+
+	f.runShell("echo equal > step-2/metrics")
+	previous := f.getModificationTime("step-2")
+	waitForNextSecond()
+	f.put("step-2/metrics", []byte("equal\n"))
+	if current := f.getModificationTime("step-2"); !current.After(previous) {
+		t.Errorf("after another client's write of the same bytes the time is %v, expected a later one than %v", current, previous)
+	}
 }

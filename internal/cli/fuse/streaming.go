@@ -56,8 +56,10 @@ func (s *sharedFile) dropStream() {
 }
 
 // sendContentLocked makes one attempt to store the content with options. It ends the stream, whatever the outcome.
-func (f *fileSystem) sendContentLocked(s *sharedFile, options client.PutOptions) (object.ETag, error) {
-	etag, err := f.commitStreamLocked(s, options)
+func (f *fileSystem) sendContentLocked(s *sharedFile, options client.PutOptions) (etag object.ETag, err error) {
+	finishOverwrite := f.directoryTimes.beginOverwrite(s.owner.path, s.base)
+	defer func() { finishOverwrite(etag) }()
+	etag, err = f.commitStreamLocked(s, options)
 	s.dropStream()
 	if errors.Is(err, errStreamLost) {
 		return transfer.Upload(context.Background(), f.Client, s.owner.path, s.newSpoolReader(), options)
