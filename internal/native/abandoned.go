@@ -5,6 +5,9 @@ import "github.com/loxbridge/ringcache/internal/object"
 // RecordAbandonedRequestCall takes an AbandonedRequest. After it, the path's owner acknowledges no write that it can destroy.
 const RecordAbandonedRequestCall = "record-abandoned-request"
 
+// FindAbandonedRequestCall takes an AbandonedRequest, and returns whether the path's owner knows of a request like it.
+const FindAbandonedRequestCall = "find-abandoned-request"
+
 // WaitForWritesCall takes a prefix that has become immutable. It returns once the worker's earlier writes there have ended.
 const WaitForWritesCall = "wait-for-writes"
 

@@ -133,3 +133,14 @@ func ConfirmDeletion(ctx context.Context, c *client.Client, path object.Path, et
 	}
 	return ignoreNotFound(err)
 }
+
+// IsVersionSafe reports whether the owner of path has confirmed that no late request can destroy the version etag. Only then
+// may a write that has failed with object.ErrInternal count as a success because the store holds it.
+func IsVersionSafe(ctx context.Context, c *client.Client, path object.Path, etag object.ETag) bool {
+	var isAtRisk bool
+	err := clientrouter.Get(c).CallOwner(ctx, path, func(owner *native.Remote) (err error) {
+		isAtRisk, err = native.CallMethod[bool](ctx, owner, native.FindAbandonedRequestCall, native.AbandonedRequest{Path: path, ETag: etag})
+		return err
+	})
+	return err == nil && !isAtRisk
+}

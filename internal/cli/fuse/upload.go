@@ -170,7 +170,11 @@ func (f *fileSystem) uploadLocked(s *sharedFile, plan uploadPlan) error {
 		uploaded := s.recordUncertainUpload(unknownOutcome, appendID)
 		stored, isAdopted := f.adoptCurrentUploadLocked(s)
 		if isAdopted && stored == uploaded && unknownCount == 1 && (s.mayReplaceAnyVersion() || s.truncation == truncationDeferred) {
-			return nil
+			ctx, cancel := f.newRequestContext()
+			isSafe := transfer.IsVersionSafe(ctx, f.Client, s.owner.path, s.base.ETag)
+			if cancel(); isSafe {
+				return nil
+			}
 		}
 		return unknownOutcome
 	}

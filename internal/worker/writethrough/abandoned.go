@@ -12,17 +12,18 @@ import (
 // A client with an outdated ring, or with a broken link, sends its mutations to another worker than the path's owner. So that
 // worker tells the owner of its requests of unknown outcome, and asks it for the others'.
 
-// findRequestCall takes a native.AbandonedRequest, and returns whether the owner's requestTable has a request like it.
-const findRequestCall = "find-abandoned-request"
+var (
+	errTooManyUnknownOutcomes = object.ErrUnavailable.Withf(
+		"the store has left the outcome of too many overwrites and deletes unknown in the last %v", unknownOutcomeLifetime)
+	errDeleteInProgress = object.ErrUnavailable.Withf("the path's owner is still running a delete of it")
+)
 
 // sendRequest calls send, and keeps request in the table for as long as the store can apply it. isAtRisk says that another
 // request can destroy the version that this one has created.
 func (w *Writer) sendRequest(
 	ctx context.Context, request *storeRequest, send func() (object.ETag, error),
 ) (etag object.ETag, isAtRisk bool, err error) {
-	if err := w.requests.add(request, maxUnknownOutcomeCount); err != nil {
-		return etag, false, err
-	}
+	w.requests.add(request)
 	etag, err = send()
 	isAtRisk = w.requests.finish(request, getOutcome(err), etag)
 	switch {
@@ -31,11 +32,19 @@ func (w *Writer) sendRequest(
 		abandoned := native.AbandonedRequest{Path: request.path, ETag: object.ParseETag(request.ifMatch)}
 		_, _ = askOwner[struct{}](ctx, w, native.RecordAbandonedRequestCall, abandoned) // The outcome is unknown either way.
 	case err == nil && !etag.IsZero():
-		if isAtRisk, err = askOwner[bool](ctx, w, findRequestCall, native.AbandonedRequest{Path: request.path, ETag: etag}); err != nil {
+		if isAtRisk, err = askOwner[bool](ctx, w, native.FindAbandonedRequestCall, native.AbandonedRequest{Path: request.path, ETag: etag}); err != nil {
 			return object.ETag{}, false, object.ErrInternal.Withf("the store holds the write, but the path's owner could not be reached: %v", err)
 		}
 	}
 	return etag, isAtRisk, err
+}
+
+// isVersionAtRisk reports whether a request that this worker or the owner knows of can destroy the version etag of path.
+func (w *Writer) isVersionAtRisk(ctx context.Context, path object.Path, etag object.ETag) (bool, error) {
+	if isAtRisk := w.requests.hasConditionalRequest(path, etag); isAtRisk || w.config.Metadata.IsOwner(path) {
+		return isAtRisk, nil
+	}
+	return askOwner[bool](ctx, w, native.FindAbandonedRequestCall, native.AbandonedRequest{Path: path, ETag: etag})
 }
 
 // askOwner returns the zero Response if this worker has become the owner. Like a sync, it continues without the client.
@@ -52,7 +61,7 @@ func askOwner[Response any](ctx context.Context, w *Writer, name string, request
 }
 
 func (w *Writer) registerAbandonedRequestCalls(server *native.Server) {
-	const recordCall = native.RecordAbandonedRequestCall
+	const recordCall, findCall = native.RecordAbandonedRequestCall, native.FindAbandonedRequestCall
 	native.RegisterMethod(server, recordCall, auth.Read, func(ctx context.Context, caller *auth.Key, request native.AbandonedRequest) (struct{}, error) {
 		if err := cmp.Or(native.AuthorizeObject(caller, auth.Write, request.Path), request.Path.Validate()); err != nil {
 			return struct{}{}, err
@@ -61,8 +70,11 @@ func (w *Writer) registerAbandonedRequestCalls(server *native.Server) {
 			return struct{}{}, w.recordAbandonedRequest(request)
 		})
 	})
-	native.RegisterMethod(server, findRequestCall, native.PeerOnly, func(ctx context.Context, caller *auth.Key, request native.AbandonedRequest) (bool, error) {
-		return native.ServeAtOwner(ctx, server, caller, request.Path, findRequestCall, request, func() (bool, error) {
+	native.RegisterMethod(server, findCall, auth.Read, func(ctx context.Context, caller *auth.Key, request native.AbandonedRequest) (bool, error) {
+		if err := cmp.Or(native.AuthorizeObject(caller, auth.Write, request.Path), request.Path.Validate()); err != nil {
+			return false, err
+		}
+		return native.ServeAtOwner(ctx, server, caller, request.Path, findCall, request, func() (bool, error) {
 			return w.requests.hasConditionalRequest(request.Path, request.ETag), nil
 		})
 	})
@@ -76,10 +88,17 @@ func (w *Writer) recordAbandonedRequest(abandoned native.AbandonedRequest) error
 	if abandoned.IsDelete && w.config.Capabilities.IgnoresDeleteConditions { // No ETag fences that request.
 		return nil
 	}
-	// Half of the table is left to this worker's own requests, so that no client can make it refuse them.
-	if err := w.requests.add(request, maxUnknownOutcomeCount/2); err != nil {
-		return err
+	w.requests.mutex.Lock()
+	w.requests.removeExpiredLocked()
+	unknownCount, deleteCount := w.requests.unknown.Len(), w.requests.deleteCounts[request.path]
+	w.requests.mutex.Unlock()
+	switch {
+	case abandoned.IsDelete && deleteCount > 0: // If that is the client's, it will be answered, and a record would outlast the answer.
+		return errDeleteInProgress
+	case unknownCount >= maxUnknownOutcomeCount/2: // No client can fill the overflowFilters with reports.
+		return errTooManyUnknownOutcomes
 	}
+	w.requests.add(request)
 	w.requests.finish(request, outcomeUnknown, object.ETag{})
 	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,8 +18,9 @@ import (
 //  2. The client deletes the path again, and writes the same bytes, which have the ETag E.
 //  3. The store applies the first DELETE.
 //
-// An ETag also depends on the layout of the parts. So the write of step 2 is acknowledged only after a copy onto itself has
-// given it an ETag that no such request names. Refusing it instead would block a job for unknownOutcomeLifetime.
+// An ETag also depends on the layout of the parts. So the write of step 2 is acknowledged only with an ETag that no such
+// request names. Refusing it instead would block a job for unknownOutcomeLifetime. If its ETag can be predicted, it is sent in
+// a safe layout, or not at all (content.go). Otherwise it is stored, and then copied onto itself.
 
 const (
 	// minPartSize is S3's limit on every part but the last, and maxWholeCopySize that on the source of one copy.
@@ -26,7 +29,25 @@ const (
 )
 
 // errLayoutInUse means that a layout has an ETag which a request in the requestTable names.
-var errLayoutInUse = errors.New("such a request names the ETag of every part layout")
+var errLayoutInUse = errors.New("a request with an unknown outcome names the ETag of every part layout")
+
+// listPartSizes returns one part size for each multipart layout that is tried for size bytes.
+func listPartSizes(size int64) []int64 {
+	switch partSize := object.ComputeCopyPartSize(size, object.MinCopyPartSize); {
+	case size > partSize:
+		return []int64{partSize, partSize + 1, partSize + 2}
+	case size > minPartSize+1:
+		return []int64{partSize, size - 1, size - 2}
+	default:
+		return []int64{partSize}
+	}
+}
+
+// isRefusedMarkerUpload reports whether err is the refusal of a multipart upload by a store that keeps directories as such.
+// No ETag can fence their markers, which have no bytes to lose.
+func isRefusedMarkerUpload(path object.Path, size int64, err error) bool {
+	return size == 0 && strings.HasSuffix(path.Key(), "/") && (isBadRequest(err) || errors.Is(err, object.ErrNotImplemented))
+}
 
 // changeETag gives the version etag, which m has created, an ETag that no earlier request can match. Every error is
 // object.ErrInternal, because m has been applied.
@@ -42,13 +63,7 @@ func (w *Writer) changeETag(ctx context.Context, m *mutation, etag object.ETag) 
 	} else if info.ETag != etag {
 		return object.ETag{}, object.ErrVersionChanged
 	}
-	partSize := object.ComputeCopyPartSize(info.Size, object.MinCopyPartSize)
-	partSizes := []int64{partSize}
-	if info.Size > partSize {
-		partSizes = append(partSizes, partSize+1, partSize+2)
-	} else if info.Size > minPartSize+1 {
-		partSizes = append(partSizes, info.Size-1, info.Size-2)
-	}
+	partSizes := listPartSizes(info.Size)
 	if !etag.IsSinglePart() && info.Size <= maxWholeCopySize {
 		partSizes = append(partSizes, 0)
 	}
@@ -56,13 +71,15 @@ func (w *Writer) changeETag(ctx context.Context, m *mutation, etag object.ETag) 
 		copied, isAtRisk, err := w.copyOntoItself(ctx, m, info, partSize)
 		switch {
 		case errors.Is(err, errLayoutInUse):
+		case isRefusedMarkerUpload(m.path, info.Size, err):
+			return info.ETag, nil
 		case err != nil, !isAtRisk:
 			return copied, err
 		default:
 			info.ETag = copied
 		}
 	}
-	return object.ETag{}, errLayoutInUse
+	return object.ETag{}, fmt.Errorf("%w of s3://%s with these bytes", errLayoutInUse, m.path)
 }
 
 // copyOntoItself rewrites the version info of m's path in parts of partSize, or with one PUT or copy if that is 0.
@@ -104,12 +121,10 @@ func (w *Writer) copyOntoItself(
 	}
 	defer func() {
 		if err != nil {
-			abortCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), optionalReadTimeout)
-			defer cancel()
-			_ = w.config.Store.AbortUpload(abortCtx, upload) // If it fails, the parts stay in the store, unreadable.
+			w.abortOwnUpload(ctx, upload)
 		}
 	}()
-	parts, err := w.copyParts(ctx, upload, info.Fingerprint, partSize)
+	parts, err := w.copyParts(ctx, upload, m.path, info.Fingerprint, partSize)
 	if err != nil {
 		return object.ETag{}, false, err
 	} else if w.requests.hasConditionalRequest(m.path, object.ComputeMultipartETag(parts)) {
@@ -120,15 +135,23 @@ func (w *Writer) copyOntoItself(
 	})
 }
 
-// copyParts fills upload with version of its own path.
-func (w *Writer) copyParts(ctx context.Context, upload object.Upload, version object.Fingerprint, partSize int64) ([]object.Part, error) {
+func (w *Writer) abortOwnUpload(ctx context.Context, upload object.Upload) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), optionalReadTimeout)
+	defer cancel()
+	_ = w.config.Store.AbortUpload(ctx, upload) // If it fails, the parts stay in the store, unreadable.
+}
+
+// copyParts fills upload with version of source.
+func (w *Writer) copyParts(
+	ctx context.Context, upload object.Upload, source object.Path, version object.Fingerprint, partSize int64,
+) ([]object.Part, error) {
 	if version.Size == 0 {
 		etag, err := retryThrottled(ctx, func() (object.ETag, error) {
 			return w.config.Store.UploadPart(ctx, upload, 1, object.Body{Reader: bytes.NewReader(nil)})
 		})
 		return []object.Part{{Number: 1, Fingerprint: object.Fingerprint{ETag: etag}}}, err
 	}
-	sources := object.SplitCopySource(upload.Path, version, partSize)
+	sources := object.SplitCopySource(source, version, partSize)
 	parts := make([]object.Part, len(sources))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(partCopyConcurrency)

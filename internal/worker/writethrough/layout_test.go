@@ -160,8 +160,8 @@ func TestWriteIsNotAcknowledgedWhileEveryLayoutIsAtRisk(t *testing.T) {
 		defer f.deleteLate()()
 		f.check(f.delete(""))
 	}
-	if err := f.put(""); !errors.Is(err, object.ErrInternal) {
-		t.Errorf("PUT returned %v, expected an unknown outcome", err)
+	if err := f.put(""); !errors.Is(err, object.ErrUnavailable) || f.getStoredInfo().Exists() {
+		t.Errorf("PUT returned %v and left %+v, expected a refusal and no object", err, f.getStoredInfo())
 	}
 	if uploads, _ := f.server.Store.ListUploads(t.Context(), testPath); len(uploads) > 0 {
 		t.Errorf("the uploads %v remain", uploads)

@@ -19,6 +19,8 @@ type mutation struct {
 	bodySize int64
 	body     *spool // nil unless it is a PUT
 	send     func(context.Context, object.WriteConditions) (object.ETag, error)
+	// describeContent, unless it is nil, returns what send would store. Its result is nil if the ETag cannot be predicted.
+	describeContent func(context.Context) (*content, error)
 	// isResult, unless it is nil, reports whether stored, which is zero for an absence, may count as the mutation's result.
 	// Another client's equal write may not if the client has a condition: both would then have won.
 	isResult func(ctx context.Context, stored object.Info) bool
@@ -40,6 +42,10 @@ type mutation struct {
 	// admitAttempt precedes the last bytes of the current attempt. If that finds an immutable rule, it sets hasNewRule.
 	admitAttempt func() error
 	hasNewRule   bool
+	// hasOneLayout is set for a directory marker whose multipart upload the store has refused.
+	hasOneLayout bool
+	// stagedUpload has an ID if the current attempt is the completion of an upload of the worker's own.
+	stagedUpload object.Upload
 	// confirmed is the last condition that the client has confirmed, or nil.
 	confirmed *object.WriteConditions
 	etag      object.ETag
@@ -178,11 +184,8 @@ func (w *Writer) headVersion(ctx context.Context, m *mutation) (_ Version, err e
 	}
 	w.lockPath(ctx, m)
 	if m.WriteHash != 0 && m.guard == nil && !m.IsUnconditional {
-		guard := &storeRequest{path: m.path, ifMatch: m.Conditions.IfMatch, namesWrite: true}
-		if err := w.requests.add(guard, maxUnknownOutcomeCount); err != nil {
-			return Version{}, err
-		}
-		m.guard = guard
+		m.guard = &storeRequest{path: m.path, ifMatch: m.Conditions.IfMatch, namesWrite: true}
+		w.requests.add(m.guard)
 	}
 	m.found, err = w.config.Store.Inspect(ctx, m.path)
 	w.proofs.recordStoreDate(m.found.Date)
@@ -260,15 +263,24 @@ func (w *Writer) sendOnce(ctx context.Context, m *mutation, conditions object.Wr
 	if replaced := object.ParseETag(conditions.IfMatch); replaced.IsSinglePart() && m.body != nil && m.body.contentMD5 != nil {
 		request.keepsBytes = [md5.Size]byte(m.body.contentMD5.Sum(nil)) == replaced.Digest
 	}
+	send, err := w.chooseLayout(ctx, m, request, conditions)
+	if err != nil {
+		return object.ETag{}, false, err
+	}
 	m.admitAttempt = func() error { return w.admitAttempt(ctx, m, request) }
-	return w.sendRequest(ctx, request, func() (object.ETag, error) {
+	etag, isAtRisk, err := w.sendRequest(ctx, request, func() (object.ETag, error) {
 		if !m.isStreaming() {
 			if err := m.admitAttempt(); err != nil {
 				return object.ETag{}, err
 			}
 		}
-		return m.send(ctx, conditions)
+		return send()
 	})
+	if err != nil && m.stagedUpload.ID != "" {
+		w.abortOwnUpload(ctx, m.stagedUpload)
+	}
+	m.stagedUpload = object.Upload{}
+	return etag, isAtRisk && !m.hasOneLayout, err
 }
 
 func (w *Writer) sendMutation(ctx context.Context, m *mutation, conditions object.WriteConditions) (err error) {

@@ -23,6 +23,9 @@ func (w *Writer) acceptRepetition(
 	if headErr != nil || !isRepetition(stored) {
 		return object.Fingerprint{}, err
 	}
+	if isAtRisk, err := w.isVersionAtRisk(ctx, path, stored.ETag); isAtRisk || err != nil { // An immutable file keeps its ETag.
+		return object.Fingerprint{}, object.ErrInternal.Withf("the store holds the write, but an earlier request with an unknown outcome may undo it")
+	}
 	if err := w.config.Metadata.Sync(ctx, path, false); err != nil {
 		return object.Fingerprint{}, object.ErrInternal.Withf("the store holds the write, but the cache could not be synced: %v", err)
 	}

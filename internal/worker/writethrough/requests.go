@@ -15,12 +15,9 @@ import (
 const (
 	// unknownOutcomeLifetime is how long after its failure a request can still be applied. S3 accepts a signature for that long.
 	unknownOutcomeLifetime = 15 * time.Minute
-	// maxUnknownOutcomeCount bounds the memory of a requestTable. No record is evicted, so a full table refuses requests.
+	// maxUnknownOutcomeCount bounds the memory of a requestTable. Older records move to its overflowFilters.
 	maxUnknownOutcomeCount = 1 << 15
 )
-
-var errTooManyUnknownOutcomes = object.ErrUnavailable.Withf(
-	"the store has left the outcome of too many overwrites and deletes unknown in the last %v", unknownOutcomeLifetime)
 
 type outcome int
 
@@ -75,7 +72,10 @@ type requestTable struct {
 	mutex  sync.Mutex
 	byPath map[object.Path][]*storeRequest
 	// unknown has the requests with outcomeUnknown, in the order of expiresAt.
-	unknown list.List
+	unknown  list.List
+	overflow overflowFilters
+	// deleteCounts counts the deletes with a client's If-Match that this worker has not answered yet.
+	deleteCounts map[object.Path]int
 }
 
 func (t *requestTable) removeLocked(request *storeRequest) {
@@ -89,19 +89,17 @@ func (t *requestTable) removeLocked(request *storeRequest) {
 }
 
 func (t *requestTable) removeExpiredLocked() {
+	t.overflow.removeExpired()
 	for t.unknown.Len() > 0 && t.unknown.Front().Value.(*storeRequest).expiresAt < clock.Now() {
 		t.removeLocked(t.unknown.Front().Value.(*storeRequest))
 	}
 }
 
-// add precedes the sending of request. It refuses one with If-Match while unknownLimit outcomes are unknown.
-func (t *requestTable) add(request *storeRequest, unknownLimit int) error {
+// add precedes the sending of request.
+func (t *requestTable) add(request *storeRequest) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.removeExpiredLocked()
-	if request.ifMatch != "" && t.unknown.Len() >= unknownLimit {
-		return errTooManyUnknownOutcomes
-	}
 	if t.byPath == nil {
 		t.byPath = map[object.Path][]*storeRequest{}
 	}
@@ -115,7 +113,6 @@ func (t *requestTable) add(request *storeRequest, unknownLimit int) error {
 		}
 	}
 	t.byPath[request.path] = append(t.byPath[request.path], request)
-	return nil
 }
 
 // finish records the outcome of request. It reports whether another request can destroy, or has destroyed, the version
@@ -124,7 +121,7 @@ func (t *requestTable) finish(request *storeRequest, result outcome, created obj
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isAtRisk = result == outcomeApplied && !created.IsZero() &&
-		slices.ContainsFunc(request.overlapping, func(other *storeRequest) bool { return other.canDestroy(request, created) })
+		t.isAtRiskLocked(request, request.overlapping, created)
 	request.outcome, request.overlapping = result, nil
 	if result != outcomeUnknown || request.ifMatch == "" {
 		t.removeLocked(request)
@@ -137,7 +134,45 @@ func (t *requestTable) finish(request *storeRequest, result outcome, created obj
 		t.removeLocked(t.byPath[request.path][index]) // request has the same effect, and expires later.
 	}
 	request.expiresAt, request.element = clock.Now().Add(unknownOutcomeLifetime), t.unknown.PushBack(request)
+	if t.unknown.Len() > maxUnknownOutcomeCount {
+		oldest := t.unknown.Front().Value.(*storeRequest)
+		t.overflow.add(oldest)
+		t.removeLocked(oldest)
+	}
 	return false
+}
+
+func (t *requestTable) isAtRiskLocked(write *storeRequest, others []*storeRequest, etag object.ETag) bool {
+	return t.overflow.mayContain(write.path, etag) ||
+		slices.ContainsFunc(others, func(other *storeRequest) bool { return other != write && other.canDestroy(write, etag) })
+}
+
+// isAtRisk reports whether another request could destroy the version etag, if write created it now.
+func (t *requestTable) isAtRisk(write *storeRequest, etag object.ETag) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.removeExpiredLocked()
+	return t.isAtRiskLocked(write, t.byPath[write.path], etag)
+}
+
+func (t *requestTable) hasUnknownOutcome(path object.Path) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.removeExpiredLocked()
+	return t.overflow.mayContain(path, object.ETag{}) ||
+		slices.ContainsFunc(t.byPath[path], func(request *storeRequest) bool { return request.outcome == outcomeUnknown })
+}
+
+// countDelete adds delta to the deleteCounts of path, which must not alias a request buffer.
+func (t *requestTable) countDelete(path object.Path, delta int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.deleteCounts == nil {
+		t.deleteCounts = map[object.Path]int{}
+	}
+	if t.deleteCounts[path] += delta; t.deleteCounts[path] == 0 {
+		delete(t.deleteCounts, path)
+	}
 }
 
 // hasConditionalRequest reports whether path has a request with If-Match, which must match etag unless that is zero.
@@ -145,7 +180,7 @@ func (t *requestTable) hasConditionalRequest(path object.Path, etag object.ETag)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.removeExpiredLocked()
-	return slices.ContainsFunc(t.byPath[path], func(request *storeRequest) bool {
+	return t.overflow.mayContain(path, etag) || slices.ContainsFunc(t.byPath[path], func(request *storeRequest) bool {
 		return request.ifMatch != "" && (etag.IsZero() || object.MatchETag(request.ifMatch, etag))
 	})
 }

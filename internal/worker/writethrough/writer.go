@@ -157,7 +157,7 @@ func (w *Writer) Put(ctx context.Context, path object.Path, body object.Body, op
 	if body.Size > maxAdmittedBodySize { // A stream outlasts its lock, so a series of them would keep overtaking another PUT.
 		finish, isAlone := w.keys.startLargePut(path)
 		defer finish()
-		canStream = canStream && isAlone
+		canStream = canStream && isAlone && !w.requests.hasUnknownOutcome(path) // The ETag of a stream cannot be predicted.
 	}
 	onStored := func(etag object.ETag, stored writecache.Body) { w.config.Cache.RecordPut(ctx, path, etag, stored) }
 	return w.sendUpload(path, body, canStream, onStored, func(spooled *spool) (object.ETag, error) {
@@ -169,6 +169,7 @@ func (w *Writer) Put(ctx context.Context, path object.Path, body object.Body, op
 		m.isResult = func(_ context.Context, stored object.Info) bool {
 			return options.Conditions == object.WriteConditions{} && m.isPutOf(stored, options)
 		}
+		m.describeContent = func(context.Context) (*content, error) { return w.describeSpool(spooled, options), nil }
 		m.send = func(ctx context.Context, conditions object.WriteConditions) (object.ETag, error) {
 			var lateConfirmer object.Confirmer
 			if m.isStreaming() {
@@ -238,6 +239,10 @@ func (w *Writer) Copy(
 		}
 		return version.ETag, err
 	}
+	m.describeContent = func(ctx context.Context) (*content, error) {
+		version.LastModified = time.Now().Unix() // A completion's response has none.
+		return w.describeCopy(ctx, path, source, options)
+	}
 	m.isResult = func(ctx context.Context, stored object.Info) bool {
 		version = stored.Fingerprint
 		return options.Conditions == object.WriteConditions{} && w.isCopyOf(ctx, stored, path, source, options)
@@ -258,6 +263,11 @@ func (w *Writer) Copy(
 // Delete implements object.Writer.
 func (w *Writer) Delete(ctx context.Context, path object.Path, options object.MutationOptions) error {
 	machine := Machine{Kind: KindDelete, Conditions: options.Conditions, WriteHash: options.WriteHash, IsUnconditional: w.config.Capabilities.IgnoresDeleteConditions}
+	if options.Conditions.IfMatch != "" {
+		path = path.Clone()
+		w.requests.countDelete(path, 1)
+		defer w.requests.countDelete(path, -1)
+	}
 	_, err := w.config.Admit(ctx, path, func(ctx context.Context) (object.ETag, error) {
 		return w.run(ctx, &mutation{
 			Machine: machine, path: path, options: options,
