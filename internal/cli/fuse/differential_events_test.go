@@ -134,7 +134,11 @@ func (c *comparison) renameDirectory() {
 		return path + ".renamed"
 	}
 	c.trace = append(c.trace, "rename the directory")
-	c.check(errors.Join(unix.Rename(c.root, rename(c.root)), unix.Rename(c.localRoot, rename(c.localRoot))))
+	err := unix.Rename(c.root, rename(c.root))
+	if errors.Is(err, unix.EIO) {
+		c.endStepIfRefused(nil, systemCall{Operation: "rename-directory"})
+	}
+	c.check(errors.Join(err, unix.Rename(c.localRoot, rename(c.localRoot))))
 	for _, name := range fileNames {
 		c.checkStored(name, absent)
 	}

@@ -15,7 +15,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
@@ -76,12 +75,12 @@ type descriptor struct {
 // comparison makes each system call on a local directory and on the mount, and checks the store after each.
 type comparison struct {
 	fixture
+	refusalModel
 	random    *rand.Rand
 	localRoot string
 	listener  net.Listener
 	// directory stays open on the mount.
-	directory        *os.File
-	step, faultCount int
+	directory *os.File
 	// faultKind is that of the last fault.
 	faultKind   emulator.FaultKind
 	agents      []*agent
@@ -117,20 +116,16 @@ func repeatWords(text string) (words []string) {
 func testAgainstLocalFileSystem(f fixture) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		for _, workload := range workloads {
-			random, step := rand.New(rand.NewPCG(seed, 0)), 0
-			for suffix, isSkipped := "", true; isSkipped; suffix = fmt.Sprint("-from-step-", step) {
-				isSkipped = false
-				f.runInDirectory(fmt.Sprint(workload.name, "-seed-", seed, suffix), func(f fixture) {
-					c := &comparison{fixture: f, random: random, step: step, files: map[string]*modelFile{}}
-					defer func() { step, isSkipped = c.step+1, f.Skipped() }()
-					c.localRoot, c.directory = filepath.Join(f.TempDir(), "local"), f.open("", os.O_RDONLY)
-					c.check(os.Mkdir(c.localRoot, 0o755))
-					if workload.hasFiles {
-						c.createFiles()
-					}
-					c.runSteps(workload.operations)
-				})
-			}
+			f.runInDirectory(fmt.Sprint(workload.name, "-seed-", seed), func(f fixture) {
+				c := &comparison{fixture: f, random: rand.New(rand.NewPCG(seed, 0)), files: map[string]*modelFile{}}
+				c.faultCounts = map[storedVersion]int{}
+				c.localRoot, c.directory = filepath.Join(f.TempDir(), "local"), f.open("", os.O_RDONLY)
+				c.check(os.Mkdir(c.localRoot, 0o755))
+				if workload.hasFiles {
+					c.createFiles()
+				}
+				c.runSteps(workload.operations)
+			})
 		}
 	}
 }
@@ -146,16 +141,16 @@ func (c *comparison) createFiles() {
 func (c *comparison) runSteps(operations []string) {
 	c.listener = c.listenForAgents()
 	defer c.stop()
-	for ; c.step < stepCount; c.step++ {
+	for step := range stepCount {
 		if len(c.agents) < 2 {
 			pid, err := startAgent(c.listener.Addr().String(), nil)
 			c.check(err)
 			c.agents = append(c.agents, c.acceptAgent(c.listener, pid))
 		}
-		c.runStep(operations, fmt.Sprintf("<%d>", c.step))
+		c.runRefusableStep(func() { c.runStep(operations, fmt.Sprintf("<%d>", step)) })
 	}
 	for len(c.descriptors) > 0 {
-		c.closeDescriptor(c.descriptors[0], false)
+		c.runRefusableStep(func() { c.closeDescriptor(c.descriptors[0], false) })
 	}
 }
 
@@ -220,10 +215,8 @@ func (c *comparison) callOnMount(d *descriptor, call systemCall) callResult {
 	call.Root, call.Descriptor = c.root, d.mounted
 	result := c.callAgent(d.agent, call)
 	c.trace = append(c.trace, fmt.Sprintf("%s = %d %d %q", description, result.Errno, result.Number, result.Data))
-	// After two failed requests that can still be applied, a small file has no ETag that is safe from both. Its name
-	// then refuses those bytes for minutes, so the remaining steps run in a new directory.
-	if result.Errno == unix.EIO && c.faultCount >= 2 && c.countLogLines("the ETag of every part layout") > 0 {
-		knownissue.CheckRace(c, false, "a write succeeds once the store has recovered")
+	if result.Errno == unix.EIO {
+		c.endStepIfRefused(d, call)
 	}
 	return result
 }
@@ -233,10 +226,10 @@ func (c *comparison) call(d *descriptor, call systemCall, hasFault bool) (local,
 	if hasFault {
 		fault := pick(c, emulator.Fault{Kind: emulator.FaultError}, emulator.Fault{Kind: emulator.FaultError, Count: 1},
 			emulator.Fault{Kind: emulator.FaultDropRequest}, emulator.Fault{Kind: emulator.FaultLoseResponse, Count: 1})
-		c.addFault(fault.Kind, fault.Count, "PutObject", pick(c, "CopyObject", "DeleteObject"))
-		c.faultKind, c.faultCount = fault.Kind, c.faultCount+1
+		fault.Prefix, fault.Operations = c.prefix, []string{"PutObject", pick(c, "CopyObject", "DeleteObject")}
+		c.faultKind = fault.Kind
 		c.trace = append(c.trace, fmt.Sprintf("fault %s, count %d", fault.Kind, fault.Count))
-		defer c.clearFaults()
+		defer c.injectFault(d, call, fault)()
 	}
 	mounted = c.callOnMount(d, call)
 	if c.isRefusalAllowed(d, call, mounted.Errno) {
@@ -323,6 +316,9 @@ func (c *comparison) checkStore(synced ...*modelFile) {
 	for _, name := range fileNames {
 		file, stored, local := c.files[name], c.readStored(name), c.readLocal(name)
 		isDue := len(c.findWriters(file)) == 0 || slices.Contains(synced, file)
+		if isDue && stored != local { // An exit reports no error.
+			c.endStepIfRefused(nil, systemCall{})
+		}
 		if isDue || stored != file.stored {
 			c.checkEqual(name+" in the store", stored, local)
 		}
