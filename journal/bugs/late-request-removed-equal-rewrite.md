@@ -41,12 +41,13 @@ four successful renames left a file under no name. A move also deleted a rewrite
 - *No layout is left* (`TestKnownIssueTwoFailedDeletesBlockEqualBytes`), which costs availability. I had guessed that two unknown outcomes for the same small content of one key were too rare
   to meet. The mount's differential test, which fails every fifth call on three names, met them in 7 of 40 seeds of its mixed workload, always with an empty file. A part below 5 MiB must be the last, so there is no third ETag.
   Sending overwrites as uploads would let an abort settle them, but in three of those eight cases the second request was a DELETE, which nothing revokes. Acknowledging anyway would be the original bug.
-  So the write fails, and that test continues its steps in a new directory after this one refusal.
+  So the write fails. That test at first skipped the directory after such a refusal, which a check found too weak. It now accepts a refusal only for a key and content for which
+  the store has failed requests in two of its calls, checks that the key has its previous or its new content and every other file is intact, and goes on in the same directory.
 
 **Tests.** `TestRewriteOfEqualBytesSurvivesALateRequest` (12 cases), `TestWriteSurvivesAnUnansweredDelete`, `TestDeleteOfOneWriteSparesARewrite`,
 `TestRewriteSurvivesAnUnlinkAtPausedWorker` and two cases of `TestMover`. One of those had asserted the loss, as "the same as the store". The testers' three scripts hold.
 
-**Cost.** Counted from the code, not timed. A write that no such request names takes no further request. One that is named takes about seven more, gets a multipart ETag, loses the client's choice of a
+**Cost**, before the [two](refused-rewrite-is-acknowledged.md) later [fixes](records-of-late-requests-block-writes.md). Counted from the code, not timed. A write that no such request names takes no further request. One that is named takes about seven more, gets a multipart ETag, loses the client's choice of a
 checksum algorithm, and leaves two versions in a versioned bucket. A completion also loses a canned ACL. An object of up to 5 MiB has only two layouts: after two unknown outcomes
 that name both, a write of those bytes is stored and gets 500, until the older one expires. A worker with 32,768 unknown outcomes refuses overwrites and deletes until some expire.
 A move's delete no longer takes a sync and a HEAD at the client.

@@ -8,3 +8,6 @@ Without the pause, or with SIGTERM, the command waits.
 **Cause.** `waitForWrites` asks only the ring's current members, and the paused worker has been removed. The manual says that the command waits for the requests that the store already has. 0.2.0 waited for none.
 
 **Test.** `TestKnownIssueOverwriteOfAPausedWorkerFollowsARule`.
+
+**Why it stays open.** No fix was built. A removed worker cannot be asked, and a paused one looks like one that has crashed with a request at the store. Without a durable record before every overwrite,
+the command could only wait 15 minutes after any removal. The manual now names this exception.

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -223,6 +224,12 @@ func (c *comparison) callOnMount(d *descriptor, call systemCall) callResult {
 
 // call makes the call on both file systems. With hasFault, the store fails mutations meanwhile.
 func (c *comparison) call(d *descriptor, call systemCall, hasFault bool) (local, mounted callResult) {
+	callLocally, mounted := c.callOnMountFirst(d, call, hasFault)
+	return callLocally(), mounted
+}
+
+// callOnMountFirst is call, but leaves the local call to the first use of callLocally.
+func (c *comparison) callOnMountFirst(d *descriptor, call systemCall, hasFault bool) (callLocally func() callResult, mounted callResult) {
 	if hasFault {
 		fault := pick(c, emulator.Fault{Kind: emulator.FaultError}, emulator.Fault{Kind: emulator.FaultError, Count: 1},
 			emulator.Fault{Kind: emulator.FaultDropRequest}, emulator.Fault{Kind: emulator.FaultLoseResponse, Count: 1})
@@ -233,10 +240,10 @@ func (c *comparison) call(d *descriptor, call systemCall, hasFault bool) (local,
 	}
 	mounted = c.callOnMount(d, call)
 	if c.isRefusalAllowed(d, call, mounted.Errno) {
-		return mounted, mounted
+		return func() callResult { return mounted }, mounted
 	}
 	call.Root, call.Descriptor = c.localRoot, d.local
-	return c.callAgent(d.agent, call), mounted
+	return sync.OnceValue(func() callResult { return c.callAgent(d.agent, call) }), mounted
 }
 
 // isRefusalAllowed covers the rules of versionlocks.go. The local file system does not get a call that they have refused.
@@ -266,9 +273,10 @@ func (c *comparison) compare(d *descriptor, call systemCall, hasFault bool) bool
 	if hasFault {
 		discardCount = c.countDiscards()
 	}
-	local, mounted := c.call(d, call, hasFault)
+	callLocally, mounted := c.callOnMountFirst(d, call, hasFault)
 	if hasFault && mounted.Errno == unix.EIO {
 		if c.isCreationLost(file) {
+			callLocally()
 			c.recoverFromLostResponse(file, discardCount)
 			if call.Operation == "fsync" {
 				return false
@@ -277,6 +285,7 @@ func (c *comparison) compare(d *descriptor, call systemCall, hasFault bool) bool
 		c.allowStaleReads(c.files[call.Name])
 		mounted = c.callOnMount(d, call)
 	}
+	local := callLocally()
 	// The locks of an open end just after its last close has returned.
 	if local.Errno == 0 && mounted.Errno == unix.EAGAIN {
 		c.waitUntil("the lock is free", func() bool { return c.callOnMount(d, call) == local })

@@ -68,22 +68,36 @@ func TestCopyInAnotherLayoutKeepsMetadata(t *testing.T) {
 	}
 }
 
-// The fault stands for versitygw and MinIO, which refuse a multipart upload of a key that ends with a slash.
-func TestDirectoryMarkerIsCreatedAfterAFailedDelete(t *testing.T) {
-	const path object.Path = emulatortest.Bucket + "/directory/"
-	f := newFixture(t, emulatortest.Start(t))
-	createMarker := func() error {
-		_, err := f.Put(t.Context(), path, newBody(nil), object.PutOptions{Confirmer: object.LocalCaller})
+const markerPath object.Path = emulatortest.Bucket + "/directory/"
+
+// failMarkerDelete has the store refuse a multipart upload of a key that ends with a slash, as versitygw and MinIO do.
+func (f *fixture) failMarkerDelete() (createMarker func() error, apply func()) {
+	t := f.t
+	createMarker = func() error {
+		_, err := f.Put(t.Context(), markerPath, newBody(nil), object.PutOptions{Confirmer: object.LocalCaller})
 		return err
 	}
 	_, err := f.server.AddFault(t.Context(), emulator.Fault{
 		Kind: emulator.FaultError, Status: http.StatusBadRequest, Code: "DirectoryObjectContainsData", Operations: []string{"CreateMultipartUpload"},
 	})
 	f.check(errors.Join(err, createMarker()))
-	f.failLate("DeleteObject", func() error {
-		return f.Delete(t.Context(), path, object.MutationOptions{Confirmer: object.LocalCaller})
-	})()
-	if createMarker() != nil {
+	return createMarker, f.failLate("DeleteObject", func() error {
+		return f.Delete(t.Context(), markerPath, object.MutationOptions{Confirmer: object.LocalCaller})
+	})
+}
+
+func TestKnownIssueLateDeleteRemovesADirectoryMarker(t *testing.T) {
+	f := newFixture(t, emulatortest.Start(t))
+	createMarker, apply := f.failMarkerDelete()
+	f.check(createMarker())
+	apply()
+	_, err := f.server.Store.Head(t.Context(), markerPath)
+	knownissue.Check(t, err == nil, "an acknowledged directory marker survives a late DELETE")
+}
+
+func TestDirectoryMarkerIsCreatedAfterAFailedDelete(t *testing.T) {
+	createMarker, apply := newFixture(t, emulatortest.Start(t)).failMarkerDelete()
+	if apply(); createMarker() != nil {
 		t.Error("expected that a directory can be created again after one failed delete")
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
-// A filter takes 8 MiB. With a million requests, one in about 6,000 other versions is a false positive.
+// A filter takes 8 MiB. With a million requests, under one in 6,000 other versions is a false positive.
 const overflowBitCount, overflowHashCount = 1 << 26, 4
 
 // overflowFilters has the requests that a full requestTable has evicted, in at most two Bloom filters. A false positive makes a
