@@ -1,0 +1,9 @@
+# `OVERWRITE` in DuckDB keeps the old files if the URL ends in a slash
+
+**Found by** the tester of the transfer and range fixes. It is also in 0.2.0.
+
+**How it showed.** `COPY ... TO 'ringcache://bucket/table/' (PER_THREAD_OUTPUT, OVERWRITE)` succeeded, and the store had the old `table/data_1.csv` beside `table//data_0.csv`.
+
+**Cause.** [The fix](duckdb-overwrite-keeps-old-files.md) looks for `DIRECTORY/DIRECTORY/` in `check_duckdb_path`, but DuckDB then asks for `DIRECTORY//DIRECTORY/`.
+
+**State.** Open. `test_duckdb_overwrite_with_trailing_slash_removes_old_files_or_fails` shows it, and is marked as expected to fail.
