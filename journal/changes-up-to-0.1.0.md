@@ -5,7 +5,7 @@ This was the changelog at e32fee3, which became release 0.1.0. Earlier releases 
 ## 0.1.0
 
 This release follows `64f86ac`. It has only fixes, and needs a restart of the whole cluster. The README lists the
-[known issues](../docs/known-issues.md) that remain.
+[known issues](../README.md#known-issues) that remain.
 
 ### Upgrading
 

@@ -71,7 +71,7 @@ s3fs and the old binary. The three of the starved PUT and the four refusals were
 
 | Script | Result |
 |---|---|
-| `stress/new_store_connections_refused`, with `--store-name` | Reads failed: [HEADs cannot use the connections of GETs](bugs/worker-without-store-connections.md#it-returned-for-heads-and-lists-open). |
+| `stress/new_store_connections_refused`, with `--store-name` | Reads failed: [HEADs cannot use the connections of GETs](bugs/worker-without-store-connections.md). |
 | `operator/listing_evicts_pinned_blocks` | Its `pin` of 70,000 files was refused for 6,750 and 6,868 in two runs on two cores. By reading, the disk tier's entry limit follows what the heap leaves of the worker's 64 MiB; which change lowered it was not traced. With 55,000 files, no pinned block is evicted. |
 
 One test of this release became looser when large directories got ordered times: such a directory must be under five minutes old, instead of newer than a file that was just created.

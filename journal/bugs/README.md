@@ -1,7 +1,181 @@
 # Bugs
 
 One file for each bug: who found it, how it showed, its cause, its fix, its test and what the fix costs. Some arose from another fix and
-were never released. The [known issues](../../docs/known-issues.md) list what is still open.
+were never released. The [known issues](../../README.md#known-issues) list what is still open.
+
+## After release 0.2.0
+
+The checks of the fixes were each made by a model that had not written them.
+
+- [Check of the fixes of the Python package](check-of-python.md)
+- [Check of the fixes of multipart copies, grants, the keys file and erasure](check-of-access-and-erasure.md)
+- [Check of dropped content, the spool and `cp`](check-of-dropped-content-and-the-spool.md)
+- [Check of the write path's fixes](check-of-write-path.md)
+- [Check of the mount's renames and directory times](check-of-renames-and-directory-times.md)
+- [Check of the watermarks, the sync after store answers, and first listings](check-of-store-answers-and-first-listings.md)
+- [Check of the backoff and of restarts](check-of-backoff-and-restarts.md)
+- [Check of the fixes of the trash, the rules, `evict` and the chart](check-of-the-operator-tools.md)
+- [Check of the fixes of Python's transfers, `cp` and S3 ranges](check-of-transfers-and-ranges.md)
+
+The bugs, in the order of their entries:
+
+- [Python's `mv` destroyed a source that kept its name](python-move-replaced-unmoved-source.md)
+- [A nested transaction dropped the outer one's files](python-nested-transaction.md)
+- [A partly stored transaction raised an error that means "not applied"](python-partial-outcome.md)
+- [A transaction stored a partial file of another thread, or lost its write](python-transaction-and-threads.md)
+- [A transaction replaced a file with the first of two writes](python-transaction-stored-first-of-two-writes.md)
+- [A signal handler's checkpoint was discarded with the transaction that it interrupted](python-transaction-took-signal-handlers-file.md)
+- [A grant or `--no-trash` without a final slash covered sibling directories](prefix-covered-siblings.md)
+- [A withdrawn key kept its access while the keys file was broken or missing](withdrawn-key-survived-broken-file.md)
+- [A write key replaced another cluster's rules](neighbor-policy-was-writable.md)
+- [On MinIO, a key listed other buckets' multipart uploads](upload-listing-left-its-bucket.md)
+- [A read key read an erased object by `versionId=null`](read-key-read-deleted-null-version.md)
+- [DuckDB's compressed `COPY` and `EXPORT DATABASE` succeeded and stored nothing](duckdb-output-was-discarded.md)
+- [A recursive `cp` succeeded after its source was deleted](python-copy-of-deleted-tree-succeeded.md)
+- [A directory that is named like a commit marker failed `mv`, `cp` and `get`](python-directory-taken-for-marker.md)
+- [Python's `get` returned the files of two runs under one marker](python-get-mixed-two-runs.md)
+- [Python's `get` wrote outside its destination](python-get-wrote-outside-destination.md)
+- [A preload uses up a directory's first listing](preload-takes-first-listing.md)
+- [A purge misses a copy that is still running](purge-misses-running-copy.md)
+- [A repeated purge deletes copies that were made after it returned](repeated-purge-deletes-later-copies.md)
+- [A repeated restore brings back a file after its delete](repeated-restore-undoes-delete.md)
+- [A repeated rule change undoes a later one](repeated-rule-change-undoes-later-one.md)
+- [A multipart move stored 160 of 200 MiB, deleted its source and succeeded](move-truncated-long-upload.md)
+- [`simplecache::` served an old file after the program's own write](local-cache-missed-writes.md)
+- [Without the sidecar's binary, every object was reported absent](python-local-failure-meant-absent.md)
+- [Lightning failed at its start, because `isdir` was false after `makedirs`](python-made-directory-was-absent.md)
+- [The mapper's `clear` and `pop` succeeded and deleted nothing](python-mapper-hid-failed-deletion.md)
+- [A write error on the disk of `TMPDIR` made Python store zeros](python-spool-stored-zeros.md)
+- [UTF-16 text lacked its byte order mark, and could not be read back](python-utf16-lacked-byte-order-mark.md)
+- [`restore` to a directory wrote a key that no listing of files shows](restore-to-directory-hid-file.md)
+- [A change in place keeps metadata that describes the previous bytes](change-keeps-content-metadata.md)
+- [`cp` resolves the parent of a link lexically](cp-cleans-local-paths.md)
+- [`cp` takes a `ringcache://` URL for a local path](cp-takes-url-for-local-path.md)
+- [A transaction of `dir::` stores each file at once](dir-transaction-stores-at-once.md)
+- [A download fetches a commit marker that was rewritten after its check](download-fetches-rewritten-marker.md)
+- [A download follows a link to a directory inside its destination](download-follows-directory-link.md)
+- [A download makes a private file readable by all](download-widens-file-mode.md)
+- [A signal handler that deletes its arguments joins a transaction](handler-without-arguments-joins-transaction.md)
+- [A key with brackets is taken for a pattern](key-is-taken-for-pattern.md)
+- [An old index is applied to a new version without an error](old-index-reads-new-version.md)
+- [pandas raises `TypeError` for a wrong key](pandas-hides-permission-error.md)
+- [`put` omits a linked directory, and stores the commit marker](put-omits-linked-directory.md)
+- [Python's recursive `rm` leaves a commit marker without its files](recursive-rm-leaves-marker.md)
+- [A transaction holds a descriptor for each file](transaction-exhausts-descriptors.md)
+- [An upload stores a commit marker that was rewritten after the walk](upload-stores-rewritten-marker.md)
+- [A trash that is restored from a backup has its copies in the wrong order](backup-of-trash-reorders-copies.md)
+- [A purge misses copies while workers differ in `--trash`](purge-misses-trash-location.md)
+- [A worker that restarts while `policy.json` is unreadable evicts pinned blocks](restart-with-damaged-policy-drops-pins.md)
+- [The repetition of a failed `trash restore --replace` restores the wrong version](restore-after-failed-restore.md)
+- [A write that MinIO has applied is reported as not applied](status-499-counts-as-not-applied.md)
+- [A write destroys a file that has no ETag on versitygw](write-destroys-file-without-etag.md)
+- [A cancelled restore reports that it was not applied](cancelled-restore-reports-not-applied.md)
+- [`cp` reported a download that was not on the disk](download-was-not-synced.md)
+- [A failed pipeline destroyed the previous version](failed-pipeline-left-no-copy.md)
+- [The mount kept nothing of the content that it dropped, and a shutdown did not name it](mount-dropped-content-was-lost.md)
+- [A killed writer published a partial new file](mount-killed-writer-publishes-new-file.md)
+- [The upload after `munmap` repeated without end, kept its locks, or had no complete copy](mount-mapping-after-close.md)
+- [A write error on the spool's disk stored zeros](mount-spool-stored-zeros.md)
+- [A refused rename, or a reader's `fsync`, stored half of an immutable file for good](mount-stored-unfinished-immutable-file.md)
+- [A write to a `zip://member::ringcache://` URL was never stored](zip-url-was-never-stored.md)
+- [A late DELETE removed an acknowledged write of the same bytes](late-request-removed-equal-rewrite.md)
+- [The trash deleted the only complete version after a day](trash-thinned-the-only-complete-version.md)
+- [A deleted file returned after a lookup had reported it absent](deleted-file-returned-after-404.md)
+- [A read with the current ETag in `If-Match` got 404](if-match-got-a-cached-absence.md)
+- [A lookup that no client saw hid a later file](internal-lookup-recorded-an-absence.md)
+- [Later pages of a first listing omitted files](later-page-of-first-listing-omitted-files.md)
+- [A directory under `--staleness 0` was missing from its parent's listing](ruled-directory-missing-from-its-parent.md)
+- [A path went back after its tags were read, or after it was copied](store-answer-bypassed-the-owner.md)
+- [`evict` succeeded, and erased blocks then reached a disk](evict-missed-blocks-in-transit.md)
+- [`trash purge` succeeded and left a key's name, or versions of its copies](purge-left-names-and-versions.md)
+- [A write was judged once, from cached state](write-was-judged-once.md)
+- [The chart's defaults put every key on every node, without TLS and with open admin ports](chart-defaults-failed-open.md)
+- [Deleting a mapped checkpoint killed its reader](mount-removal-killed-mapping-reader.md)
+- [`OVERWRITE` in DuckDB keeps the old files](duckdb-overwrite-keeps-old-files.md)
+- [A dataset that a signal handler writes is discarded with the interrupted transaction](handler-thread-joins-transaction.md)
+- [`to_parquet` of a `zip://` URL succeeds and stores nothing](parquet-in-zip-url-is-discarded.md)
+- [`put` omits an unreadable or linked directory, and stores the commit marker](put-omits-unlisted-directory.md)
+- [A failed write leaves a directory in its process, so a repeated `put` nests its tree](python-unstored-directory-persists.md)
+- [A removed key keeps its access while a keys file with an error keeps changing](changing-keys-file-defers-revocation.md)
+- [An interrupted `evict` of over 8,192 paths empties every worker](interrupted-evict-drops-all-blocks.md)
+- [A multipart copy completes with parts of two versions](mixed-multipart-copy-completes.md)
+- [A stopped worker misses an erasure after the control prefix was emptied](old-erasure-count-hides-erasure.md)
+- [A purge hides a copy in progress from every later purge](purge-orphans-copy-in-progress.md)
+- [A worker that misses the end of an `evict` does not cache its selection](unfinished-evict-stops-caching.md)
+- [With versioning, a purge leaves current copies](versioned-purge-abandons-shards.md)
+- [Two renames of directories to one name both succeeded, and lost half of the files](concurrent-directory-renames-lost-files.md)
+- [A rewritten directory kept its old time, and a rotation deleted it](rewritten-directory-kept-its-time.md)
+- [Two renames of one file both succeeded](two-renames-of-one-file-succeeded.md)
+- [One 500 from the store failed a checkpoint](one-store-error-failed-a-checkpoint.md)
+- [A restored `policy.json` brought back no freshness rule](restored-policy-was-ignored.md)
+- [The trash could not copy, list or restore some objects](trash-failed-on-some-stores.md)
+- [On versitygw, a delete destroys a racing direct write without a copy](versitygw-delete-loses-racing-write.md)
+- [A bulk delete hid the cache's own refusal](bulk-delete-hid-a-refusal.md)
+- [`CopyIf` reported "not applied" after it had replaced the destination](failed-copy-changed-its-destination.md)
+- [GetObjectAttributes reported an existing version as absent](suspended-bucket-denied-a-version.md)
+- [A late pull replaced newer attributes](late-pull-replaced-newer-attributes.md)
+- [An older record refused a delete](older-record-refused-a-delete.md)
+- [A client that starts during a worker's restart fails](client-start-fails-in-a-restart.md)
+- [The limit on connections closes peers' sockets, and is too low for 15,000 clients](connection-limit-closes-peers.md)
+- [A takeover starts a storm of refusals](refusals-renew-the-excess.md)
+- [A stopping gateway refuses connections for 30 s](stopping-gateway-refuses-connections.md)
+- [Waiting clients take the ring down](waiting-clients-take-the-ring-down.md)
+- [Open bugs that had no test](open-bugs-without-tests.md)
+- [The range guard let a read continue on another version](range-guard-excused-overwrites.md)
+- [A paused worker's overwrite follows an immutable rule](paused-worker-overwrites-after-immutable-rule.md)
+- [The records of late requests block writes for 15 minutes](records-of-late-requests-block-writes.md)
+- [A write that the worker has failed is acknowledged, and a late DELETE removes it](refused-rewrite-is-acknowledged.md)
+- [An append to an old checkpoint makes a rotation delete the newest](append-makes-old-checkpoint-newest.md)
+- [A failed rename of a directory leaves a commit marker without its files](failed-rename-leaves-marker-without-files.md)
+- [Two renames of one source both succeed after a store error, a rewrite or a pause](interrupted-renames-both-succeed.md)
+- [On versitygw with versioning, a removed directory stays, and a rotation deletes newer checkpoints](versioned-versitygw-keeps-removed-directory.md)
+- [The test of excess connections failed if it took over 4 s](descriptor-test-raced-idle-store-connections.md)
+- [Attributes go back after a read by versionId](attributes-go-back-after-version-read.md)
+- [A read of a marker's tags invalidates its directory](marker-tags-invalidate-directory.md)
+- [A worker of 0.2.0 takes the ring of an upgraded cluster](previous-release-takes-upgraded-ring.md)
+- [A mount destroyed dropped content, and logged a copy in the trash](mount-claimed-absent-trash-copy.md)
+- [A killed writer's exit waited one timeout for each file](mount-exit-waited-for-each-file.md)
+- [A kill drops a log, and publishes the output of dd](mount-kill-cannot-tell-log-from-checkpoint.md)
+- [Copies of removed files filled the spool directory](mount-removed-files-filled-spool.md)
+- [The rename of a killed writer's directory failed halfway](mount-rename-after-kill-failed.md)
+- [A second open stored half of an immutable file](mount-second-open-stored-immutable-file.md)
+- [A shutdown neither kept nor named the changes to a mapping](mount-shutdown-lost-mapped-changes.md)
+- [The removal of an open file blocked its directory beyond the timeout](mount-unlink-outlasted-timeout.md)
+- [Under a long rule, a rewritten directory keeps its old time](long-staleness-keeps-old-directory-time.md)
+- [A preload lists every page twice, in sequence](preload-lists-every-page-twice.md)
+- [A client skips its endpoints after most workers have left](client-skips-its-endpoints-after-most-workers-leave.md)
+- [The copy of an SSE-S3 object is stored unencrypted](copy-loses-encryption.md)
+- [A deletion of `policy.json` undoes a concurrent `policy set`](deleted-policy-undoes-rule-in-transit.md)
+- [The trash gets the name of a key after its purge](purge-misses-late-record.md)
+- [A restored `erasures.json` erases pinned blocks](restored-erasure-log-drops-pins.md)
+- [`trash restore` restores an earlier version than the last deleted one](reused-copy-is-not-the-newest.md)
+- [One start with a wrong `--trash` blocks every restore of the bucket](unused-location-blocks-the-trash.md)
+- [One client's HEAD made a worker discard valid credentials](bad-request-discarded-credentials.md)
+- [DeleteObjects waited 30 s for each 32 keys of a store outage](bulk-delete-waited-in-turn.md)
+- [Records of commit markers filled the metadata memory](marker-records-filled-metadata-memory.md)
+- [Memory that waits for a client is not counted (open)](memory-that-waits-for-clients.md)
+- [The outage lease leaves cached files unreadable, or stops the ring (open)](outage-lease-gaps.md)
+- [Pins and quotas are not always kept (open)](pins-and-quotas-are-not-kept.md)
+- [A rolling restart keeps the records of departed workers' views (open)](rolling-restart-keeps-departed-views.md)
+- [A written file read at about 10 MB/s after a worker had gone silent](silent-worker-stalled-written-file.md)
+- [A worker does not learn a bucket's region from status 307 (open)](temporary-redirect-hides-region.md)
+- [Requests wait too long for a hung disk or a silent store (open)](waits-for-a-failed-dependency.md)
+- [A replaced volume hid the mounts inside it](csi-replacement-hides-inner-mount.md)
+- [A volume ignored the new key that the kubelet delivered](csi-volume-ignores-new-key.md)
+- [An append dropped metadata while the file's creator kept it open](mount-append-drops-new-metadata.md)
+- [A file that a container got by `subPath` kept its first version](mount-bound-file-stays-old.md)
+- [A directory that the mount has emptied exists only there (open)](mount-emptied-directory-is-not-stored.md)
+- [A failed listing was the end of the directory](mount-failed-listing-ends-directory.md)
+- [After a listing, a new file was shown as the directory that it had replaced](mount-listing-hides-new-file.md)
+- [An `fcntl` lock succeeded on a file that another mount had replaced](mount-lock-accepts-replaced-file.md)
+- [A read or `stat` on a mount made a later first listing incomplete](mount-lookup-takes-first-listing.md)
+- [A `flock` outlived its holder's close while other reads were slow](mount-release-waits-for-reads.md)
+- [In a sidecar, a read-only descriptor returned bytes of two versions](mount-sidecar-reader-mixes-versions.md)
+- [A pattern in a bucket's name raises `InvalidBucketName`](bucket-pattern-is-refused.md)
+- [A download drops the ACL of the file that it replaces](download-drops-acl.md)
+- [`OVERWRITE` in DuckDB keeps the old files if the URL ends in a slash](duckdb-overwrite-with-slash-keeps-old-files.md)
+- [A failed commit replaces some parts of a published table](failed-commit-mixes-table.md)
+- [A read that starts after an overwrite gets 412](new-read-after-overwrite-is-refused.md)
 
 ## Checks of release 0.2.0
 

@@ -43,7 +43,7 @@ type phase struct {
 const (
 	// healthyS3Class starts the class of a request to the S3 endpoint of a worker that no recent fault has hit.
 	healthyS3Class = "healthy s3 "
-	// delayMargin is added to each stated delay, for the "few seconds longer" on busy cores in docs/known-issues.md.
+	// delayMargin is added to each stated delay, for the "few seconds longer" on busy cores in the known issues of README.md.
 	delayMargin = 3 * time.Second
 )
 

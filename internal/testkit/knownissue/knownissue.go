@@ -1,4 +1,4 @@
-// Package knownissue marks the tests of open bugs as expected to fail. docs/known-issues.md names each of them.
+// Package knownissue marks the tests of open bugs as expected to fail. The README names each of them.
 package knownissue
 
 import "testing"
@@ -8,7 +8,7 @@ import "testing"
 func Check(t testing.TB, holds bool, promise string) {
 	t.Helper()
 	CheckRace(t, holds, promise)
-	t.Errorf("%q is marked as expected to fail, but holds: assert it, and update docs/known-issues.md", promise)
+	t.Errorf("%q is marked as expected to fail, but holds: assert it, and update the known issues in README.md", promise)
 }
 
 // CheckRace is Check for a bug that depends on a race or on CPU load, and so does not show in every run.
