@@ -5,7 +5,10 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/loxbridge/ringcache/internal/auth"
+	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/coherence"
 )
 
 // These calls pass on what the store has said about a path, without its owner. Each syncs the path before it replies, so that no
@@ -20,10 +23,37 @@ func (s *service) syncRevealedPath(ctx context.Context, path object.Path, err er
 			return err
 		}
 	}
-	if syncErr := s.worker.router.ForCaller(s.caller).SyncPath(ctx, path, err != nil); syncErr != nil {
+	if syncErr := s.syncAtOwner(ctx, coherence.Revelation{Path: path, IsRemoval: err != nil, IsAbsent: errors.Is(err, object.ErrNotFound)}); syncErr != nil {
 		return object.ErrUnavailable.Withf("the store has answered, but s3://%s could not be synced: %v", path, syncErr)
 	}
 	return err
+}
+
+// syncRevealedCall takes a coherence.Revelation to the owner of its path.
+const syncRevealedCall = "sync-revealed"
+
+func (s *service) syncAtOwner(ctx context.Context, revealed coherence.Revelation) error {
+	owners := s.worker.router.ForCaller(s.caller)
+	if _, isMarker := s.worker.config.Markers.MatchPath(revealed.Path); !isMarker { // The result is equal, and this call is not a bulk one.
+		return owners.SyncPath(ctx, revealed.Path, revealed.IsRemoval)
+	}
+	return owners.CallOwner(ctx, revealed.Path, func(owner *native.Remote) error {
+		if owner == nil {
+			return s.worker.syncRevealed(ctx, s.caller, revealed)
+		}
+		_, err := native.CallMethod[struct{}](ctx, owner, syncRevealedCall, revealed)
+		return err
+	})
+}
+
+func (w *worker) syncRevealed(ctx context.Context, caller object.Caller, revealed coherence.Revelation) error {
+	return w.reads.RunSync(revealed.Path, func() error { return w.runtime.SyncRevealed(ctx, caller, revealed) })
+}
+
+func (w *worker) serveSyncRevealed(ctx context.Context, caller *auth.Key, revealed coherence.Revelation) (struct{}, error) {
+	return native.ServeAtOwner(ctx, w.nativeServer, caller, revealed.Path, syncRevealedCall, revealed, func() (struct{}, error) {
+		return struct{}{}, w.syncRevealed(ctx, caller.GetCaller(), revealed)
+	})
 }
 
 func (s *service) ListTags(ctx context.Context, path object.Path) ([]object.Tag, error) {
@@ -65,7 +95,9 @@ func (s *service) QueryStore(ctx context.Context, query object.StoreQuery) (obje
 	case err == nil && query.VersionID != "":
 		// This answer does not say that its version is current. So if the owner has that version, it shows nothing new.
 		cached, guessErr := s.worker.runtime.GuessVersion(ctx, s.caller, query.Path)
-		if answer.IsCurrent = guessErr == nil && cached.ETag == answer.Info.ETag && cached.LastModified == answer.Info.LastModified; answer.IsCurrent {
+		answer.IsCurrent = guessErr == nil && cached.ETag == answer.Info.ETag && cached.LastModified == answer.Info.LastModified
+		// Two writes can share a fingerprint. Only a QueryHead shows the attributes in which they differ.
+		if answer.IsCurrent && (query.Kind != object.QueryHead || s.worker.reads.HasSameWrite(query.Path, object.Info{Fingerprint: cached, Attributes: answer.Info.Attributes})) {
 			return answer, nil
 		}
 	case err == nil && query.Kind == object.QueryHead: // The position of a part is used only for the version of a lookup.

@@ -279,6 +279,7 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 		},
 	})
 	w.reads.Register(w.nativeServer)
+	native.RegisterMethod(w.nativeServer, syncRevealedCall, native.PeerOnly, w.serveSyncRevealed)
 	writer.Register(w.nativeServer)
 	written.Register(w.nativeServer)
 	w.trash.Register(w.nativeServer, writer)

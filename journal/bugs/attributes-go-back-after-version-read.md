@@ -7,4 +7,9 @@ and a plain HEAD then returned the old, in 10 of 10 trials.
 
 **Cause.** `service.QueryStore` skips the sync if the answer has the cached ETag and Last-Modified. The two writes share those.
 
-**Open.** `TestKnownIssueAttributesGoBackAfterAVersionRead` shows it.
+**Fix.** A HEAD or GET by `versionId` skips the sync only if the owner also has the answer's attributes in memory. Comparing only when it has some would miss an
+older response that is still in flight.
+
+**Tests.** `TestAttributesDoNotGoBackAfterAVersionRead`, and `TestVersionReadOfTheCachedWriteSyncsNothing` for the cost. The tester's script now shows 0 of 10.
+
+**Cost.** A sync for such a read of a file whose attributes are not in memory, as after a listing. It was not measured.

@@ -206,3 +206,21 @@ func TestScriptLaterPageAmongOldFilesHasANewOne(t *testing.T) {
 	s.list(newQuery("d/", ""))
 	s.expectBranch("later_page_checked")
 }
+
+func TestScriptRepeatedInternalListingAsksTheStoreOnlyForItsFirstPage(t *testing.T) {
+	s := newScript(t, 3)
+	s.addFiles("d/f", 4*object.StorePageSize)
+	request := newQuery("d/", "")
+	request.MaxKeys, request.IsInternal = object.StorePageSize, true
+	s.list(request)
+	previousCount := s.traffic.storeRequests[storeList]
+	s.list(request)
+	if count := s.traffic.storeRequests[storeList] - previousCount; count != 1 {
+		t.Errorf("the repeated internal listing took %d LISTs, expected 1", count)
+	}
+	s.putDirectly(s.addKey("d/z"))
+	s.wait(time.Millisecond)
+	request.IsInternal = false
+	s.list(request)
+	s.expectBranch("first_listing_checked")
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/protocol/coherence"
 	"github.com/loxbridge/ringcache/internal/ring"
 	storescheduler "github.com/loxbridge/ringcache/internal/store/scheduler"
 )
@@ -158,6 +159,25 @@ func (s *simulation) newSync(k *keyHistory, isRemoval bool) operation {
 			reply(err, func(arrivedAt time.Duration) {
 				s.recordSync(k, arrivedAt, isRemoval)
 				k.explicitlySyncedSince = max(k.explicitlySyncedSince, arrivedAt)
+			})
+		})
+	}}
+}
+
+// newRevealedSync returns the sync that follows a store response about k, which a client has just received.
+func (s *simulation) newRevealedSync(k *keyHistory) operation {
+	shown, shownAt := k.getLatest(), s.now
+	revealed := coherence.Revelation{Path: k.path, IsRemoval: !shown.Exists(), IsAbsent: !shown.Exists()}
+	return operation{name: "sync", path: k.path, hash: k.path.Hash(), serve: func(p *process, reply func(error, func(time.Duration))) {
+		finish := p.startPathSync(k)
+		p.node.Coherence.SyncRevealed(revealed, storescheduler.Priority{}, func(err error) {
+			finish()
+			reply(err, func(arrivedAt time.Duration) {
+				s.recordSync(k, arrivedAt, revealed.IsRemoval)
+				k.explicitlySyncedSince = max(k.explicitlySyncedSince, arrivedAt)
+				if k.versions[len(k.versions)-1].writtenAt <= shownAt { // Otherwise the owner can have read a later version.
+					s.recordMarker(k, shown, shownAt)
+				}
 			})
 		})
 	}}

@@ -367,6 +367,10 @@ func (c *client) syncKey() {
 	if c.s.drawChance(0.7) {
 		c.s.writeDirectly(k, content)
 	}
+	if c.s.eventCount%4 == 0 { // A draw would shift every later one.
+		c.sendRecorded(c.s.newRevealedSync(k), func(request history.Request) { request.EndSync(k.path) }, c.finishAction)
+		return
+	}
 	c.sendRecorded(c.s.newSync(k, true), func(request history.Request) { request.EndSync(k.path) }, c.finishAction)
 }
 

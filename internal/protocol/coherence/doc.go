@@ -74,7 +74,8 @@
 //     request has returned exactly that page, as all of the directory. A page is repeated only with the same delimiter,
 //     only as far as the store has listed it, and only to the end of a view of its own listing. Its other slices are read
 //     like those of a later page. So is a page with a start-after, which is how ListObjects (version 1) continues. A later
-//     page asks the store like the first, unless its view is that of a client's listing of the directory.
+//     page asks the store like the first, unless its view is that of a client's listing of the directory. An internal
+//     listing's later page is repeated only by another internal listing.
 //   - R14 Commit marker. Whatever its age, a marker's version is dirty in every view, and no owner or page serves it,
 //     until the home of the marker's directory has confirmed it. For a version that it has not, the home syncs the
 //     directory, and records it once no further write can get that fingerprint. While it has the record, it shares the
@@ -82,7 +83,7 @@
 //     from an owner or a view, clears the record before it is served. So do a sync of the marker, which also syncs the
 //     directory, and the loss of the directory. A page is read again if it has a new marker, unless that came with its
 //     first slice from one store page or was clean there. The last pass keeps the markers of the one before, and ends
-//     where that did.
+//     where that did. The sync after a read of a marker revokes only its path, reports an absence, and then looks it up.
 //   - R15 Attributes. An owner serves a response's attributes within its staleness, while the path's entry or replica has
 //     existed since its request. If the path cannot return to that fingerprint, it also may while it has owned the path
 //     and shared the directory, and has received no sync there.

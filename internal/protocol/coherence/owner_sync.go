@@ -5,6 +5,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/peer"
 	"github.com/loxbridge/ringcache/internal/protocol/span"
+	"github.com/loxbridge/ringcache/internal/store/scheduler"
 )
 
 func (o *owner) syncPath(path object.Path, isRemoval bool, done func(error)) {
@@ -21,6 +22,39 @@ func (o *owner) syncPath(path object.Path, isRemoval bool, done func(error)) {
 		})
 		return
 	}
+	o.revokePath(path, isRemoval, done)
+}
+
+// syncRevealedPath is the sync after a read. That is no write of a marker, so only a version that its home has not confirmed
+// syncs the directory (R14).
+func (o *owner) syncRevealedPath(revealed Revelation, priority scheduler.Priority, done func(error)) {
+	path := revealed.Path
+	if !o.isMarkerKey(path.Key()) {
+		o.revokePath(path, revealed.IsRemoval, done)
+		return
+	}
+	readMarker := peer.Join(2, func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		o.guessVersion(path, priority, func(_ object.Fingerprint, _ object.StorageClass, _ scheduler.Payload, err error) {
+			if err != nil { // The marker can be new, and a sync needs no store request.
+				o.syncPath(path, revealed.IsRemoval, done)
+				return
+			}
+			done(nil)
+		})
+	})
+	o.revokePath(path, revealed.IsRemoval, readMarker)
+	if revealed.IsAbsent {
+		o.forgetMarkers(span.Set{span.OfPath(path)}, readMarker)
+	} else {
+		readMarker(nil)
+	}
+}
+
+func (o *owner) revokePath(path object.Path, isRemoval bool, done func(error)) {
 	o.runAsOwner(path, done, func(finish func(clock.Time, error)) {
 		r := &round{names: span.Set{span.OfPath(path)}, isRemoval: isRemoval, isOwnPath: true}
 		o.rounds.addWatchedServers(r)

@@ -26,6 +26,8 @@ type pageReader struct {
 	// listedPages has the pages for which a client's listing has asked the store within two stalenesses, or was a
 	// repetition, each with the position at which the store's responses ended. Forgetting one costs a LIST (R13).
 	listedPages expiringMap[pageKey, object.Path]
+	// internalPages is listedPages for the later pages of internal listings, and answers only those.
+	internalPages expiringMap[pageKey, object.Path]
 	// forwardCounts has the first pages that were forwarded to other workers in the last second.
 	forwardCounts expiringMap[object.Query, *int]
 	// comparedPages has the pages whose LIST for a comparison is in progress.
@@ -39,6 +41,7 @@ func (pr *pageReader) initialize(e *Engine) {
 	*pr = pageReader{environment: e.environment, sharer: &e.sharer, viewServer: &e.viewServer, recovery: &e.recovery}
 	pr.comparedPages = map[pageKey]bool{}
 	pr.listedPages.initialize(pr.network, pr.getTombstoneLifetime())
+	pr.internalPages.initialize(pr.network, pr.getTombstoneLifetime())
 	pr.forwardCounts.initialize(pr.network, time.Second)
 }
 
@@ -216,7 +219,11 @@ func (pr *pageReader) prepareStoreRead(r *pageRead) {
 
 // checkRepetition looks for an earlier request for the page of r, which has no slice yet (R13).
 func (pr *pageReader) checkRepetition(r *pageRead, now clock.Time) {
-	if end, isListed := pr.listedPages.get(r.getKey(), now); isListed && r.isClient {
+	end, isListed := pr.listedPages.get(r.getKey(), now)
+	if !isListed && r.isInternal {
+		end, isListed = pr.internalPages.get(r.getKey(), now)
+	}
+	if isListed && r.isClient {
 		if !r.isRepeated {
 			r.repeatedEnd = end
 		}
@@ -239,10 +246,13 @@ func (r *pageRead) limitRepetition(found *slice) {
 	}
 }
 
-// recordListedPage makes later requests for the page of r repeated ones up to end, if r is a client's (R13).
+// recordListedPage makes later requests for the page of r repeated ones up to end (R13).
 func (pr *pageReader) recordListedPage(r *pageRead, end object.Path, now clock.Time) {
 	if r.isRecorded() {
 		pr.extendListedPage(r.start.getKey(), end, now)
+	} else if r.isInternal && r.start.hasToken {
+		previousEnd, _ := pr.internalPages.get(r.start.getKey(), now)
+		pr.internalPages.set(r.start.getKey(), max(previousEnd, end), now)
 	}
 }
 

@@ -117,10 +117,15 @@ type attributeSyncer struct {
 }
 
 func (a attributeSyncer) Sync(ctx context.Context, path object.Path, isRemoval bool) error {
-	defer a.service.syncEnds.startSync(path)()
-	a.service.endFinalAttributes(path)
-	a.service.synced.add(path)
-	return a.MetadataService.Sync(ctx, path, isRemoval)
+	return a.service.RunSync(path, func() error { return a.MetadataService.Sync(ctx, path, isRemoval) })
+}
+
+// RunSync ends the final attributes of path, and runs syncOwner, which syncs path at this worker.
+func (s *Service) RunSync(path object.Path, syncOwner func() error) error {
+	defer s.syncEnds.startSync(path)()
+	s.endFinalAttributes(path)
+	s.synced.add(path)
+	return syncOwner()
 }
 
 // isFinalAndUnsynced is false for a response that a sync of its path has overtaken, and so could not remove.

@@ -140,6 +140,15 @@ func (s *Service) findAttributes(path object.Path, version object.Fingerprint, r
 	return "", false
 }
 
+// HasSameWrite reports whether the attributes that this worker has in memory for the fingerprint of info are those of info.
+func (s *Service) HasSameWrite(path object.Path, info object.Info) bool {
+	attributes, ok := s.findAttributes(path, info.Fingerprint, false)
+	if record := s.provisional.findAttributes(provisionalKey{path, info.Fingerprint}); !ok && record != nil {
+		attributes, ok = record.attributes, true
+	}
+	return ok && info.IsSameWrite(object.Info{Fingerprint: info.Fingerprint, Attributes: attributes})
+}
+
 // takeAttributes releases hit.
 func (s *Service) takeAttributes(path object.Path, hit blockcache.Hit, version object.Fingerprint) (object.Attributes, bool) {
 	attributes, ok := s.getFinalAttributes(path, hit, version)

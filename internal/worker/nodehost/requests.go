@@ -153,6 +153,13 @@ func (r *Runtime) Sync(ctx context.Context, path object.Path, isRemoval bool) er
 	return err
 }
 
+// SyncRevealed waits for coherence.Engine.SyncRevealed.
+func (r *Runtime) SyncRevealed(ctx context.Context, caller object.Caller, revealed coherence.Revelation) error {
+	revealed.Path = revealed.Path.Clone()
+	_, err := awaitResult(ctx, r, shared, wrapSync(func(done func(error)) { r.node.Coherence.SyncRevealed(revealed, getPriority(caller), done) }))
+	return err
+}
+
 // SyncPrefix implements native.MetadataService.
 func (r *Runtime) SyncPrefix(ctx context.Context, prefix object.Path) error {
 	return r.SyncPrefixFor(ctx, object.Caller{}, prefix)
