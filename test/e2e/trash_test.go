@@ -187,7 +187,7 @@ func checkCrashAfterRestore(f *fixture) {
 	hold.Remove()
 	replacedHold.Remove()
 	f.native.ExpectError("the restore whose response was lost", err, object.ErrInternal)
-	f.store.ExpectContent("file", "content")
+	f.native.ExpectContent("file", "content")
 	f.native.ExpectError("the restore whose result was replaced", replacedErr, object.ErrInternal)
 	f.store.ExpectContent(replacedKey, "CONTENT")
 }
