@@ -7,4 +7,12 @@ store's disk, and its restored object had no encryption. Both are encrypted if t
 
 **Cause.** `encryptsByDefault` in `internal/worker/trash/location.go` keeps the result of one probe until the worker stops. `sendCopy` then names no encryption, and nothing checks the copy.
 
-**State.** Open. Test: `TestKnownIssueCopyIsUnencryptedAfterDefaultIsRemoved`.
+**Fix.** A copy names SSE-S3 unless the probe has found a default KMS key. A copy that names nothing is checked by a HEAD. If it is unencrypted, it is written again with SSE-S3, and the worker forgets the default.
+If the check or the second write fails, the copy is deleted and the mutation fails.
+
+Checking every copy that relies on a default was rejected: Amazon S3 has one on every bucket, so each copy would take two requests of the rate limit.
+
+**Test.** `TestCopyIsEncryptedAfterDefaultIsRemoved` fails for both defaults without the fix. The tester's script passes on MinIO.
+
+**Cost.** One HEAD for each copy of an SSE-S3 object to a bucket with a default KMS key. The copies that run when that default is removed are unencrypted until their second write.
+A default KMS key that is added later applies after a restart; until then the copies have SSE-S3, as their sources do.

@@ -7,4 +7,8 @@ Nothing remains if the PUT is applied before the purge. 0.2.0 leaves the name to
 
 **Cause.** Only the requests that commit a copy reach `recordOutcome`. The two `putText` calls of `copyVersion` in `internal/worker/trash/retain.go` do not.
 
-**State.** Open. Test: `TestKnownIssuePurgeMissesLateRecord`.
+**Fix.** `putRecord` passes the outcome of each attempt to `recordOutcome`, so a purge fails while the store can still apply one.
+
+**Test.** `TestPurgeFailsWhileARecordCanBeApplied` fails without that call. In the tester's script, the purge now fails.
+
+**Cost.** After such an error, a purge of that path fails for 15 minutes, as it does after one of a copy.

@@ -7,4 +7,9 @@ default location. Their `AccessDenied` names neither the location nor its record
 
 **Cause.** `Trash.Start` and `findOrStartCopy` record a location before it has accepted a write, and every search fails at a recorded location that it cannot read.
 
-**State.** Open. Test: `TestKnownIssueUnusedLocationBlocksTheTrash`, which takes the route of `findOrStartCopy`.
+**Fix.** A copy records a location only after that has accepted the PUT of a probe. The start, which records it for the copies of 0.2.0, does so unless the store refuses a listing of it.
+Skipping a denied location in a search was rejected: a purge would then succeed and leave copies. The error of a search now names the location and its record.
+
+**Tests.** `TestOnlyAUsedLocationCanBlockTheTrash` and `TestStartRecordsOnlyAReadableLocation` fail without the two checks. The tester's script passes.
+
+**Cost.** One listing for each `--trash` at a start. A location that denies writes costs one probe for each refused mutation.

@@ -100,7 +100,7 @@ func (t *Trash) visitPage(
 			if errors.Is(err, object.ErrNotFound) || (err == nil && !isSelected(caller, &request, path)) {
 				continue // Without a record, the copy has been deleted since the listing.
 			} else if err != nil {
-				return page, err
+				return page, t.explainDenial(request.Prefix.Bucket(), location, err)
 			}
 			visit(stored)
 			if page.Entries = append(page.Entries, stored.toEntry(path)); len(page.Entries) == t.maxPageSize {

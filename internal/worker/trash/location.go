@@ -38,9 +38,10 @@ func (t *Trash) probeLocation(ctx context.Context, location object.Path) error {
 		return addDiagnosis("a PUT failed, so deletes and overwrites that need a copy will fail", err)
 	}
 	t.reachedBuckets.Store(location.Bucket(), true)
+	t.writableLocations.Store(location, true)
 	details, headErr := t.inspectObject(ctx, name)
 	if headErr == nil {
-		t.encryptingBuckets.Store(location.Bucket(), details.Attributes.GetProperties().Encryption.Algorithm != "")
+		t.kmsBuckets.Store(location.Bucket(), details.Attributes.GetProperties().Encryption.UsesKMS())
 	}
 	if err := t.deleteObject(ctx, name); err != nil {
 		return addDiagnosis("a DELETE failed, as under Object Lock, so copies will not expire", err)
@@ -56,17 +57,29 @@ func (t *Trash) probeLocation(ctx context.Context, location object.Path) error {
 	return nil
 }
 
-// encryptsByDefault reports whether location encrypts an object whose write names no encryption. Amazon S3 reports SSE-S3 for every
-// object that has nothing stronger, and a copy that named it would override the default of location.
-func (t *Trash) encryptsByDefault(ctx context.Context, location object.Path) (bool, error) {
-	if _, isKnown := t.encryptingBuckets.Load(location.Bucket()); !isKnown {
+// hasDefaultKMSKey reports whether location had one at its probe. Amazon S3 reports SSE-S3 for every object that has nothing
+// stronger, and a copy that named it would override that key.
+func (t *Trash) hasDefaultKMSKey(ctx context.Context, location object.Path) (bool, error) {
+	if _, isKnown := t.kmsBuckets.Load(location.Bucket()); !isKnown {
 		err := t.probeLocation(ctx, location)
-		if _, isKnown = t.encryptingBuckets.Load(location.Bucket()); !isKnown && isTransient(err) {
+		if _, isKnown = t.kmsBuckets.Load(location.Bucket()); !isKnown && isTransient(err) {
 			return false, err
 		}
 	}
-	isEncrypting, _ := t.encryptingBuckets.Load(location.Bucket())
-	return isEncrypting == true, nil
+	hasKey, _ := t.kmsBuckets.Load(location.Bucket())
+	return hasKey == true, nil
+}
+
+// checkWritable probes location until it has accepted a PUT.
+func (t *Trash) checkWritable(ctx context.Context, location object.Path) error {
+	if _, isWritable := t.writableLocations.Load(location); isWritable {
+		return nil
+	}
+	err := t.probeLocation(ctx, location)
+	if _, isWritable := t.writableLocations.Load(location); isWritable {
+		return nil
+	}
+	return err
 }
 
 // checkRegion refuses a copy between regions, which moves data across a border, and fails through a VPC endpoint.

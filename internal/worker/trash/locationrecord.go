@@ -15,7 +15,8 @@ import (
 )
 
 // Workers differ in Policy.Locations while it changes. So a worker records a location under the control prefix before it copies
-// to it, and every search covers the recorded locations:
+// to it, and every search covers the recorded locations. A search fails at one that denies it, so a location is recorded only once
+// it has accepted a request:
 //
 //	CONTROL/.ringcache-trash/locations/BUCKET/HASH.path  holds a location of the copies of BUCKET
 
@@ -35,8 +36,13 @@ func (t *Trash) getLocationRecordPrefix(bucket string) object.Path {
 	return prefix + object.Path(bucket) + "/"
 }
 
+func (t *Trash) getLocationRecordName(bucket string, location object.Path) object.Path {
+	return t.getLocationRecordPrefix(bucket) + object.Path(hashLocation(location)) + recordSuffix
+}
+
 // recordLocation returns nil once all workers can find this worker's copies of bucket.
-func (t *Trash) recordLocation(ctx context.Context, bucket string) error {
+// It first calls check, whose error prevents the record.
+func (t *Trash) recordLocation(ctx context.Context, bucket string, check func(context.Context, object.Path) error) error {
 	location, now := t.getLocation(bucket), clock.Now()
 	if location == t.config.Control {
 		return nil
@@ -45,13 +51,35 @@ func (t *Trash) recordLocation(ctx context.Context, bucket string) error {
 		return nil
 	}
 	_, err, _ := t.locationRecordWrites.Do(bucket, func() (any, error) {
-		err := t.putTextNow(ctx, t.getLocationRecordPrefix(bucket)+object.Path(hashLocation(location))+recordSuffix, string(location))
+		if err := check(ctx, location); err != nil {
+			return nil, err
+		}
+		err := t.putTextNow(ctx, t.getLocationRecordName(bucket, location), string(location))
 		if err == nil {
 			t.locationRecordTimes.Store(bucket, now)
 		}
 		return nil, err
 	})
 	return err
+}
+
+// recordReadableLocation covers the copies of a release that has recorded no location. After a failure, the first copy records it.
+func (t *Trash) recordReadableLocation(ctx context.Context, bucket string) {
+	_ = t.recordLocation(ctx, bucket, func(ctx context.Context, location object.Path) error {
+		if _, err := t.newLister().List(ctx, object.ListRequest{Prefix: object.Path(getShard(location, 0)), MaxKeys: 1}); !isTransient(err) {
+			return err
+		}
+		return nil
+	})
+}
+
+// explainDenial adds location and its record to an err of a search that is object.ErrAccessDenied.
+func (t *Trash) explainDenial(bucket string, location object.Path, err error) error {
+	if !errors.Is(err, object.ErrAccessDenied) || location == t.config.Control {
+		return err
+	}
+	return object.ErrAccessDenied.Withf("the store denies access to the trash in s3://%s (%v): grant it to the workers, or abandon its "+
+		"copies by removing it from --trash and deleting s3://%s", location, err, t.getLocationRecordName(bucket, location))
 }
 
 // listLocations returns every location that can hold copies of bucket, or of any bucket if that is empty, in the order of

@@ -81,13 +81,15 @@ func (t *Trash) putText(ctx context.Context, name object.Path, text string) erro
 	return t.putTextNow(ctx, name, text)
 }
 
-// putTextNow exempts the first attempt from the rate limit. It passes a bytes.Reader, for which the store client sends the digest
-// that Object Lock requires.
+// putTextNow exempts the first attempt from the rate limit.
 func (t *Trash) putTextNow(ctx context.Context, name object.Path, text string) error {
-	return t.sendWithRetries(ctx, name, func() error {
-		_, err := t.config.Store.Put(ctx, name, object.Body{Reader: bytes.NewReader([]byte(text)), Size: int64(len(text))}, object.PutOptions{})
-		return err
-	})
+	return t.sendWithRetries(ctx, name, func() error { return t.putTextOnce(ctx, name, text) })
+}
+
+// putTextOnce passes a bytes.Reader, for which the store client sends the digest that Object Lock requires.
+func (t *Trash) putTextOnce(ctx context.Context, name object.Path, text string) error {
+	_, err := t.config.Store.Put(ctx, name, object.Body{Reader: bytes.NewReader([]byte(text)), Size: int64(len(text))}, object.PutOptions{})
+	return err
 }
 
 func (t *Trash) deleteObject(ctx context.Context, name object.Path) error {

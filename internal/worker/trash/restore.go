@@ -75,7 +75,7 @@ func (t *Trash) findCopy(ctx context.Context, path object.Path, id string) (sour
 		for _, directory := range getShard(location, native.GetTrashShard(path)).listDirectories(path) {
 			name := directory + object.Path(id)
 			if details, err := t.inspectObject(ctx, name); !errors.Is(err, object.ErrNotFound) {
-				return sourceVersion{path: name, limitedName: name, Info: details.Info}, err
+				return sourceVersion{path: name, limitedName: name, Info: details.Info}, t.explainDenial(path.Bucket(), location, err)
 			}
 		}
 	}

@@ -97,7 +97,7 @@ func (t *Trash) findOrStartCopy(ctx context.Context, request writethrough.Retain
 	if err := t.waitForRateLimit(ctx, location); err != nil {
 		return nil, err
 	}
-	if err := t.recordLocation(ctx, request.Path.Bucket()); err != nil {
+	if err := t.recordLocation(ctx, request.Path.Bucket(), t.checkWritable); err != nil {
 		return nil, err
 	}
 
@@ -114,6 +114,7 @@ func (t *Trash) findOrStartCopy(ctx context.Context, request writethrough.Retain
 	directory, isHashed := getShard(location, native.GetTrashShard(request.Path)).getDirectory(request.Path)
 	task := &copyTask{RetainRequest: request, location: location, name: directory + object.Path(id.String()), isHashed: isHashed, done: make(chan struct{})}
 	t.runningCopies[key] = task
+	t.latestVersions.Set(request.Path, request.Version.Info)
 	t.tasks.Go(func() {
 		defer close(task.done)
 		task.err, task.endedAt = t.runCopy(t.ctx, task, id), clock.Now()
@@ -131,11 +132,18 @@ func (t *Trash) getLatestCopyLocked(key copyKey) *copyTask {
 }
 
 // canReuse checks that a finished copy has been neither purged nor expired, and has most of its retention left.
+// It must also have the version of the path's newest copy, which a restore selects: a fingerprint can recur within a second.
 func (t *Trash) canReuse(ctx context.Context, task *copyTask) bool {
 	if !task.hasEnded() {
 		return true
 	}
 	if task.err != nil || clock.Now().Sub(task.endedAt) > min(maxReuseAge, t.config.Retention/sweepsPerRetention) {
+		return false
+	}
+	t.mutex.Lock()
+	latestVersion, isKnown := t.latestVersions.Lookup(task.Path)
+	t.mutex.Unlock()
+	if isKnown && latestVersion != task.Version.Info {
 		return false
 	}
 	_, err := t.inspectObject(ctx, task.name)
@@ -179,7 +187,7 @@ func explainFailure(path object.Path, err error) error {
 // copyVersion returns nil only if the copy has the bytes of task.Version.
 func (t *Trash) copyVersion(ctx context.Context, task *copyTask) error {
 	if task.isHashed {
-		if err := t.putText(ctx, task.name+recordSuffix, string(task.Path)); err != nil {
+		if err := t.putRecord(ctx, task); err != nil {
 			return err
 		}
 	}
@@ -194,7 +202,7 @@ func (t *Trash) copyVersion(ctx context.Context, task *copyTask) error {
 	isRejected := errors.Is(err, object.ErrPreconditionFailed) || errors.Is(err, object.ErrNotFound) ||
 		errors.Is(err, object.ErrSourceChanged) || errors.Is(err, object.ErrInvalidRange)
 	if task.isHashed && !isRejected { // A purge removes a record that has no copy yet.
-		err = cmp.Or(err, t.putText(ctx, task.name+recordSuffix, string(task.Path)))
+		err = cmp.Or(err, t.putRecord(ctx, task))
 	}
 	isUnverified := err == nil && etag != task.Version.ETag
 	if !isRejected && !isUnverified {
@@ -214,14 +222,43 @@ func (t *Trash) copyVersion(ctx context.Context, task *copyTask) error {
 	return headErr
 }
 
-// sendCopy has already waited for the rate limit once.
+// putRecord writes the record of a hashed copy, which has its path, so a purge must know of an attempt that can still be applied.
+func (t *Trash) putRecord(ctx context.Context, task *copyTask) error {
+	name := task.name + recordSuffix
+	return t.sendLimited(ctx, name, func() error {
+		err := t.putTextOnce(ctx, name, string(task.Path))
+		t.recordOutcome(task.Path, err)
+		return err
+	})
+}
+
+// sendCopy has already waited for the rate limit once. It leaves no unencrypted copy of an encrypted version if it succeeds.
 func (t *Trash) sendCopy(ctx context.Context, task *copyTask) (etag object.ETag, err error) {
 	source := sourceVersion{path: task.Path, limitedName: task.name, Info: task.Version.Info}
 	if source.Attributes.GetProperties().Encryption.Algorithm == object.EncryptionS3 {
-		if source.usesDefaultEncryption, err = t.encryptsByDefault(ctx, task.location); err != nil {
+		if source.usesDefaultEncryption, err = t.hasDefaultKMSKey(ctx, task.location); err != nil {
 			return etag, err
 		}
 	}
+	if etag, err = t.copySource(ctx, task, source); err != nil || !source.usesDefaultEncryption {
+		return etag, err
+	}
+	details, err := t.inspectObject(ctx, task.name)
+	if err == nil && details.Attributes.GetProperties().Encryption.Algorithm != "" {
+		return etag, nil
+	}
+	if err == nil { // The default was removed after the probe.
+		t.kmsBuckets.Store(task.location.Bucket(), false)
+		source.usesDefaultEncryption = false
+		etag, err = t.copySource(ctx, task, source)
+	}
+	if err != nil {
+		_ = t.deleteCopy(ctx, task.name, task.isHashed) // A leftover expires.
+	}
+	return etag, err
+}
+
+func (t *Trash) copySource(ctx context.Context, task *copyTask, source sourceVersion) (etag object.ETag, err error) {
 	if source.Size > t.minPartSize {
 		return t.copyInParts(ctx, task.name, source, func(upload object.Upload, parts []object.Part) (etag object.ETag, err error) {
 			err = t.sendLimited(ctx, task.name, func() (err error) {

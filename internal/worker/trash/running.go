@@ -22,7 +22,7 @@ const (
 	maxUnansweredCount = 4096
 )
 
-// recordOutcome takes the result of each request that commits a copy of path.
+// recordOutcome takes the result of each request that commits a copy of path, or its record.
 func (t *Trash) recordOutcome(path object.Path, err error) {
 	if !errors.Is(err, object.ErrInternal) {
 		return

@@ -66,8 +66,10 @@ type trashState struct {
 	reachedBuckets sync.Map
 	// versionedBuckets has those in which the probe of a location has found versioning.
 	versionedBuckets sync.Map
-	// encryptingBuckets has, for each bucket that was probed, whether it encrypts an object whose write names no encryption.
-	encryptingBuckets sync.Map
+	// kmsBuckets has, for each bucket that was probed, whether it has a default KMS key.
+	kmsBuckets sync.Map
+	// writableLocations has the locations that have accepted the PUT of a probe.
+	writableLocations sync.Map
 	// locationRecordTimes has the clock.Time at which this worker has last written the record of each bucket's location.
 	locationRecordTimes  sync.Map
 	locationRecordWrites singleflight.Group
@@ -86,6 +88,8 @@ type trashState struct {
 	// A copy stays in runningCopies until its end: a request that did not find it would start another, at each repetition.
 	runningCopies map[copyKey]*copyTask
 	endedCopies   *recentmap.Map[copyKey, *copyTask]
+	// latestVersions has the version of each path's newest copy.
+	latestVersions *recentmap.Map[object.Path, object.Info]
 	// unansweredCopies has, by path, until when the store can still apply a request of a copy. The key "" stands for all paths.
 	unansweredCopies map[object.Path]clock.Time
 	// nonceTimes has the time of the latest nonce in each recent second. A copy starts within defaultMaxWait of its HEAD.
@@ -99,7 +103,7 @@ func New(config Config) *Trash {
 		controlLimiter: rate.NewLimiter(maxControlRate, maxControlRate), metrics: newMetrics(),
 		maxWait: defaultMaxWait, minPartSize: object.MinCopyPartSize, maxPageSize: defaultMaxPageSize,
 		runningCopies: map[copyKey]*copyTask{}, endedCopies: recentmap.New[copyKey, *copyTask](recentCopyCount),
-		unansweredCopies: map[object.Path]clock.Time{},
+		latestVersions: recentmap.New[object.Path, object.Info](recentCopyCount), unansweredCopies: map[object.Path]clock.Time{},
 	}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t
@@ -118,8 +122,8 @@ func (t *Trash) Start() {
 		for _, location := range t.listConfiguredLocations() {
 			t.checkLocation(t.ctx, location)
 		}
-		for bucket := range t.config.Locations { // They can hold the copies of a release that has recorded none.
-			_ = t.recordLocation(t.ctx, bucket) // The first copy repeats it.
+		for bucket := range t.config.Locations {
+			t.recordReadableLocation(t.ctx, bucket)
 		}
 		t.sweepPeriodically(t.ctx)
 	})
