@@ -2,6 +2,7 @@ package prefixpolicy
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -76,6 +77,30 @@ func (d *Document) SetFreshness(prefix object.Path, rule *freshness.Rule) error 
 			len(rules), size, MaxFreshnessRuleCount, MaxFreshnessPrefixBytes)
 	}
 	return nil
+}
+
+// VerifyFreshness follows the ring's adoption of a SetFreshness, and fails unless both the ring and the Document have its result. A
+// Document that was deleted and written again before that adoption lacks it, and would undo it. One written later has it.
+func (s *Store) VerifyFreshness(ctx context.Context, prefix object.Path, rule *freshness.Rule) error {
+	return s.Update(ctx, func(document *Document) error {
+		if hasFreshnessRule(document.GetFreshness(), prefix, rule) && hasFreshnessRule(s.GetInForce(), prefix, rule) {
+			return nil
+		}
+		return ErrRuleReplaced.Withf("another command, or a deletion or restore of %s, has replaced the change of s3://%s: "+
+			"check `ringcache policy ls`, and repeat the command", ObjectName, prefix)
+	})
+}
+
+// ErrRuleReplaced means that a change of a rule was replaced before its command had returned.
+var ErrRuleReplaced = &object.Error{Code: "RuleReplaced", Status: 409}
+
+// hasFreshnessRule reports whether prefix itself has expected, or no rule if that is nil.
+func hasFreshnessRule(policy *freshness.Policy, prefix object.Path, expected *freshness.Rule) bool {
+	actual := policy.FindRule(prefix)
+	if actual == nil || actual.Prefix != prefix {
+		return expected == nil
+	}
+	return expected != nil && *actual == *expected
 }
 
 func (d *Document) setFreshnessField(prefix escapedPrefix, rule *freshness.Rule) {

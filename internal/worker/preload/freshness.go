@@ -110,6 +110,9 @@ func (s *Service) serveSetFreshness(ctx context.Context, caller *auth.Key, mutat
 	if err == nil {
 		err = s.pins.protocol.ApplyPolicy(ctx, s.pins.policy.GetLatest().GetFreshness()) // S14
 	}
+	if err == nil {
+		err = s.pins.policy.VerifyFreshness(ctx, request.Prefix, request.Rule)
+	}
 	// The removal of a rule can put its prefix under an immutable one too.
 	if rule := s.pins.protocol.GetPolicy().FindRule(request.Prefix); err == nil && rule != nil && rule.IsImmutable {
 		err = s.waitForWrites(ctx, request.Prefix)
