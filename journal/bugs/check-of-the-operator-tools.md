@@ -32,4 +32,4 @@ A tester who had not written them, a model, ran them as separate processes on th
 
 **Changed tests.** `checkCrashAfterRestore` rightly expects `ErrInternal`: a repetition that succeeds can leave the first request at the store, where it undoes a later delete. Its workload and timing are unchanged.
 But the change also replaced the read through the cache, `f.native.ExpectContent`, by a read of the store, where the test has already waited for the object. That is weaker, and the fix does not need it:
-with the read restored, the test passed three times in three. The other changes are as strict as before, or delete a test with the repetition that it tested.
+with the read restored, the test passed three times in three, so the read is back. The other changes are as strict as before, or delete a test with the repetition that it tested.

@@ -2,17 +2,16 @@ package blockcache
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 )
 
-// erasureCountName is the file of a directory that has how many of the cluster's erasures have been applied there, and the last one's ID.
-// A missing or damaged one counts as 0, so it needs no sync.
+// erasureCountName is the file of a directory that has the IDs of the last erasures that have been applied there, as a JSON array.
+// A missing or damaged one counts as empty, so it needs no sync.
 const erasureCountName = "erasure-count"
 
 func (c *Cache) listAllDirectories() []string {
@@ -22,40 +21,41 @@ func (c *Cache) listAllDirectories() []string {
 // GetErasureCount returns the argument of the last SetErasureCount.
 func (c *Cache) GetErasureCount() uint64 { return c.erasureCount.Load() }
 
-// ReadErasureCount returns the least count of the directories that can have blocks, or total if there is none. A count that
-// isInLog rejects is of another history of erasures, and so counts as 0.
-func (c *Cache) ReadErasureCount(ctx context.Context, total uint64, isInLog func(count uint64, lastID string) bool) uint64 {
-	least := total
+// ReadErasureIDs returns the IDs that every directory which can have blocks has recorded, and whether there is such a directory.
+func (c *Cache) ReadErasureIDs(ctx context.Context) (commonIDs []string, hasBlocks bool) {
 	for _, directory := range c.listAllDirectories() {
-		var count uint64
-		if c.runInUnusedDirectory(ctx, directory, func() error { count = readErasureCount(directory, total, isInLog); return nil }) != nil {
-			return 0
+		var ids []string
+		var isUsed bool
+		if c.runInUnusedDirectory(ctx, directory, func() error { ids, isUsed = readErasureIDs(directory); return nil }) != nil {
+			return nil, true
 		}
-		least = min(least, count)
+		if isUsed && hasBlocks {
+			commonIDs = slices.DeleteFunc(commonIDs, func(id string) bool { return !slices.Contains(ids, id) })
+		} else if isUsed {
+			commonIDs, hasBlocks = ids, true
+		}
 	}
-	return least
+	return commonIDs, hasBlocks
 }
 
-func readErasureCount(directory string, total uint64, isInLog func(uint64, string) bool) uint64 {
+func readErasureIDs(directory string) (ids []string, hasBlocks bool) {
 	files, err := os.ReadDir(directory)
 	isSegmentFile := func(file os.DirEntry) bool { _, ok := parseSegmentNumber(file.Name()); return ok }
 	if errors.Is(err, fs.ErrNotExist) || (err == nil && !slices.ContainsFunc(files, isSegmentFile)) {
-		return total
+		return nil, false
 	}
-	text, _ := os.ReadFile(filepath.Join(directory, erasureCountName))
-	countText, lastID, _ := strings.Cut(string(text), " ")
-	if count, err := strconv.ParseUint(countText, 10, 64); err == nil && isInLog(count, lastID) {
-		return count
+	if data, _ := os.ReadFile(filepath.Join(directory, erasureCountName)); json.Unmarshal(data, &ids) != nil {
+		return nil, true
 	}
-	return 0
+	return ids, true
 }
 
-// SetErasureCount records that the first count erasures have been applied. If a directory fails, its next start repeats some.
-func (c *Cache) SetErasureCount(ctx context.Context, count uint64, lastID string) {
+// SetErasureCount records that the first count erasures of the log have been applied, and appliedIDs, which can include those of
+// earlier logs. If a directory fails, its next start repeats some.
+func (c *Cache) SetErasureCount(ctx context.Context, count uint64, appliedIDs ...string) {
 	c.erasureCount.Store(count)
+	data, _ := json.Marshal(appliedIDs) // It cannot fail for strings.
 	for _, directory := range c.listAllDirectories() {
-		_ = c.runInUnusedDirectory(ctx, directory, func() error {
-			return os.WriteFile(filepath.Join(directory, erasureCountName), []byte(strconv.FormatUint(count, 10)+" "+lastID), 0o600)
-		})
+		_ = c.runInUnusedDirectory(ctx, directory, func() error { return os.WriteFile(filepath.Join(directory, erasureCountName), data, 0o600) })
 	}
 }

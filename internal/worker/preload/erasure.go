@@ -91,9 +91,11 @@ type erasureState struct {
 	pending      map[string]pendingErasure
 
 	appendMutex sync.Mutex
-	// applyMutex guards applied, the last log that has been applied, which is set if hasReadLog is true.
+	// applyMutex guards applied, the last log that has been applied, and appliedIDs, which outlast a replacement of the log.
+	// Both are set if hasReadLog is true.
 	applyMutex sync.Mutex
 	applied    erasureLog
+	appliedIDs []string
 	hasReadLog bool
 }
 
@@ -197,16 +199,17 @@ func (s *Service) applyErasureLog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var appliedCount uint64
-	switch {
-	case log.etag == e.applied.etag:
+	if !e.hasReadLog {
+		var hasBlocks bool
+		if e.appliedIDs, hasBlocks = s.cache.ReadErasureIDs(ctx); !hasBlocks {
+			e.appliedIDs = appendIDs(nil, log.Erasures)
+		}
+	}
+	if log.etag == e.applied.etag {
 		e.hasReadLog = true
 		return nil
-	case !e.hasReadLog:
-		appliedCount = s.cache.ReadErasureCount(ctx, log.Count, log.hasEntry)
-	case log.hasEntry(e.applied.Count, e.applied.getLastID()):
-		appliedCount = e.applied.Count
 	}
+	appliedCount := log.countApplied(e.appliedIDs)
 	erasures, isComplete := log.listMissed(appliedCount)
 	missed, lapsed, refusals := e.classify(erasures)
 	// They last until the count is set, from which on no worker that lags exports a block to this one.
@@ -228,12 +231,16 @@ func (s *Service) applyErasureLog(ctx context.Context) error {
 	if isComplete {
 		matchMissed = newDigestMatcher(missed)
 	}
+	if !isComplete || slices.ContainsFunc(slices.Concat(missed, lapsed), lacksDigests) {
+		s.pins.logger.Warn("erasing all cached blocks, because the log of erasures no longer has the paths of some that this worker has missed",
+			"missed_count", log.Count-appliedCount, "max_erasures", maxLoggedErasures, "max_paths", maxLoggedDigestBytes/digestSize)
+	}
 	if err := cmp.Or(erase(matchMissed, s.cache.Erase), erase(newDigestMatcher(lapsed), s.eraseUnlessPinned)); err != nil {
 		return fmt.Errorf("repeat an erasure that this worker has missed: %w", err)
 	}
-	e.applied, e.hasReadLog = log, true
+	e.applied, e.appliedIDs, e.hasReadLog = log, appendIDs(e.appliedIDs, erasures), true
 	e.removePending(erasures)
-	s.cache.SetErasureCount(ctx, log.Count, log.getLastID())
+	s.cache.SetErasureCount(ctx, log.Count, e.appliedIDs...)
 	return nil
 }
 

@@ -21,6 +21,8 @@ const (
 	maxLoggedErasures, maxLoggedDigestBytes = 1024, 96 << 10
 	maxErasedPaths                          = maxLoggedDigestBytes / 2 / digestSize
 	maxLogAttempts                          = 10
+	// maxAppliedIDs is how many erasures a restored log can lack before a worker repeats its entries.
+	maxAppliedIDs = 2 * maxLoggedErasures
 
 	// A digest is the little-endian uint16 length of a path, with prefixFlag for a prefix, and the low 32 bits of its hash. That
 	// identifies no name, and a collision only erases more.
@@ -72,7 +74,7 @@ func matchAll(blockcache.Key) bool { return true }
 func newDigestMatcher(erasures []loggedErasure) func(blockcache.Key) bool {
 	isErased, prefixLengths := map[digest]bool{}, map[int]bool{}
 	for _, erasure := range erasures {
-		if len(erasure.Digests) == 0 { // The log has dropped them.
+		if lacksDigests(erasure) { // The log has dropped them.
 			return matchAll
 		}
 		for encoded := erasure.Digests; len(encoded) >= digestSize; encoded = encoded[digestSize:] {
@@ -95,18 +97,30 @@ func newDigestMatcher(erasures []loggedErasure) func(blockcache.Key) bool {
 	}
 }
 
-// hasEntry reports whether entry number count has id, unlike in a log that was deleted or restored from a backup.
-func (l *erasureLog) hasEntry(count uint64, id string) bool {
-	index := int64(len(l.Erasures)) - int64(l.Count-count) - 1
-	return count <= l.Count && index >= 0 && l.Erasures[index].ID == id
+// countApplied returns the number of the last entry that is in appliedIDs, or 0. A worker applies the entries in order, so that
+// also holds in a log that was restored from a backup.
+func (l *erasureLog) countApplied(appliedIDs []string) uint64 {
+	isApplied := make(map[string]bool, len(appliedIDs))
+	for _, id := range appliedIDs {
+		isApplied[id] = true
+	}
+	for index, erasure := range slices.Backward(l.Erasures) {
+		if isApplied[erasure.ID] {
+			return l.Count - uint64(len(l.Erasures)-1-index)
+		}
+	}
+	return 0
 }
 
-func (l *erasureLog) getLastID() string {
-	if len(l.Erasures) == 0 {
-		return ""
+// appendIDs returns the last maxAppliedIDs of appliedIDs and the IDs of erasures.
+func appendIDs(appliedIDs []string, erasures []loggedErasure) []string {
+	for _, erasure := range erasures {
+		appliedIDs = append(appliedIDs, erasure.ID)
 	}
-	return l.Erasures[len(l.Erasures)-1].ID
+	return appliedIDs[max(len(appliedIDs)-maxAppliedIDs, 0):]
 }
+
+func lacksDigests(erasure loggedErasure) bool { return len(erasure.Digests) == 0 }
 
 // add drops the digests of the oldest entries before the entries, whose IDs a member needs to skip those that it has applied.
 func (l *erasureLog) add(added loggedErasure) {

@@ -59,9 +59,9 @@ func TestReplacedErasureLogIsNoContinuation(t *testing.T) {
 		}
 		return log
 	}
-	for ids, expected := range map[string]bool{"a b": true, "a b c": true, "a": false, "a c d": false, "": false} {
-		if log := newLog(ids); log.hasEntry(2, "b") != expected {
-			t.Errorf("hasEntry of %q is %t, expected %t", ids, !expected, expected)
+	for ids, expected := range map[string]uint64{"a b": 2, "a b c": 2, "a": 1, "a c d": 1, "c d": 0, "": 0} {
+		if log := newLog(ids); log.countApplied([]string{"a", "b"}) != expected {
+			t.Errorf("countApplied of %q is %d, expected %d", ids, log.countApplied([]string{"a", "b"}), expected)
 		}
 	}
 }
