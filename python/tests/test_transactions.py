@@ -377,13 +377,9 @@ def test_thread_pool_of_signal_handler_is_no_part_of_the_transaction(file_system
 def test_open_file_of_another_thread_discards_no_closed_file_of_other_threads(client, file_system, directory):
     file_system.start_transaction()
     file_system.touch(directory + "/own")
-    for name in ("report", "_SUCCESS"):
-        call_in_thread(file_system.touch, f"{directory}/{name}")
+    call_in_thread(file_system.touch, directory + "/report")
     file = call_in_thread(file_system.open, directory + "/open", "wb")
-    with (
-        pytest.warns(RuntimeWarning, match="/_SUCCESS', which other threads had written"),
-        pytest.raises(ringcache.InternalError, match="still open"),
-    ):
+    with pytest.raises(ringcache.InternalError, match="still open"):
         file_system.end_transaction()
     with pytest.raises(ValueError, match="its transaction has ended"):
         file.close()
@@ -401,3 +397,36 @@ def test_transaction_has_more_files_than_descriptors(client, file_system, direct
     finally:
         resource.setrlimit(resource.RLIMIT_NOFILE, limits)
     assert len(list_stored_names(client, directory)) == 1100
+
+
+@pytest.mark.parametrize("part", ["part-0", "day=1/part-0"])
+@pytest.mark.parametrize("marker_writer", ["owner", "pool", None])
+def test_open_part_of_a_thread_pool_leaves_the_published_table_unchanged(file_system, directory, part, marker_writer):
+    file_system.pipe(table := {f"{directory}/{name}": b"old" for name in (part, "part-1", "_SUCCESS")})
+    file_system.start_transaction()
+    call_in_thread(file_system.pipe, f"{directory}/{part}", b"new")
+    open_part = call_in_thread(file_system.open, directory + "/part-1", "wb")
+    open_part.write(b"new")
+    if marker_writer == "owner":
+        file_system.pipe(directory + "/_SUCCESS", b"new")
+    elif marker_writer == "pool":
+        call_in_thread(file_system.pipe, directory + "/_SUCCESS", b"new")
+    with (
+        pytest.warns(RuntimeWarning, match="which other threads had written"),
+        pytest.raises(ValueError, match="still open"),
+    ):
+        file_system.end_transaction()
+    assert file_system.cat(directory, recursive=True) == table
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the unrelated thread makes the same calls as the transaction's pool")
+@pytest.mark.filterwarnings("ignore:a transaction has discarded")
+def test_failed_commit_with_a_marker_keeps_the_file_of_an_unrelated_thread(file_system, directory):
+    file_system.start_transaction()
+    call_in_thread(file_system.touch, directory + "/report")
+    open_part = call_in_thread(file_system.open, directory + "/table/part", "wb")
+    open_part.write(b"new")
+    file_system.touch(directory + "/table/_SUCCESS")
+    with pytest.raises((ValueError, ringcache.InternalError), match="still open"):
+        file_system.end_transaction()
+    assert file_system.exists(directory + "/report")

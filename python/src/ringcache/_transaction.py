@@ -7,6 +7,7 @@ of the transaction that it interrupts, and can have its own.
 
 import collections
 import errno
+import functools
 import os
 import threading
 import warnings
@@ -112,14 +113,27 @@ class MarkerLastTransaction(Transaction):  # type: ignore[misc]
                     writer._abort(_new_ended_error())
         return entries, open_path
 
+    def _select_unpublished_entries(self, entries: list[_Entry]) -> list[_Entry]:
+        """Return the entries that no commit marker publishes, whether it is in the transaction or in the store."""
+        client = self.fs.client
+        if not entries or any(client._get_marker_stages(entry.writer.path for entry in self.files)):
+            return []
+
+        @functools.cache
+        def is_published(directory: str) -> bool:
+            if not directory:
+                return False
+            paths = [child.path for child in client.list_entries(directory + "/", delimiter="/")]
+            return any(client._get_marker_stages(paths)) or is_published(directory.rpartition("/")[0])
+
+        return [entry for entry in entries if not is_published(entry.writer.path.rpartition("/")[0])]
+
     def _store_files(self) -> None:
         entries, open_path = self._list_finished_entries()
         if open_path is not None:
-            # This thread gets an exception, but the others have seen their `close` succeed. A commit marker could
-            # publish the open file.
+            # This thread gets an exception, but the others have seen their `close` succeed.
             entries = [entry for entry in entries if entry.writer._thread_id != threading.get_ident()]
-            stages = self.fs.client._get_marker_stages(entry.writer.path for entry in entries)
-            entries = [entry for entry, stage in zip(entries, stages, strict=True) if not stage]
+            entries = self._select_unpublished_entries(entries)
         for entry in self._order_entries(entries):
             entry.writer._store_once()
         if open_path is not None:
