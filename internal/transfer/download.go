@@ -102,7 +102,7 @@ func downloadFile(path object.Path, version object.Fingerprint, root *os.Root, n
 		return err
 	}
 	if replaced != nil {
-		copyPermissions(file, replaced)
+		copyPermissions(file, root.Name()+"/"+name, replaced)
 	}
 	if err = write(file); err == nil {
 		err = syncFile(file)
@@ -139,16 +139,25 @@ func statWithoutLinks(root *os.Root, name string) (info os.FileInfo, err error) 
 	return info, nil
 }
 
-// copyPermissions gives a private file the owner, group and mode of replaced, as far as the process and the file system
-// can. A failure leaves it less accessible.
-func copyPermissions(file *os.File, replaced os.FileInfo) {
+// copyPermissions gives a private file the owner, group, ACL and mode of replaced, as far as the process and the file
+// system can. A failure leaves it less accessible.
+func copyPermissions(file *os.File, replacedPath string, replaced os.FileInfo) {
+	acl, err := readACL(replacedPath)
+	if err != nil {
+		return
+	}
 	mode := replaced.Mode().Perm()
 	if status, ok := replaced.Sys().(*syscall.Stat_t); ok {
 		if file.Chown(int(status.Uid), int(status.Gid)) != nil && file.Chown(-1, int(status.Gid)) != nil {
+			if acl != nil { // Its entry for the owning group would apply to another group.
+				return
+			}
 			mode &= 0o707 | mode<<3 // Another group gets no more than all others.
 		}
 	}
-	_ = file.Chmod(mode)
+	if setACL(file, acl) == nil {
+		_ = file.Chmod(mode)
+	}
 }
 
 // syncFile is File.Sync, but succeeds on a file system that has no fsync for this type of file, as some have none for directories.

@@ -6,4 +6,6 @@
 
 **Cause.** `_is_literal_name` in `_literal_paths.py` calls `exists` on the pattern, which raises for an invalid bucket name.
 
-**State.** Open. `test_pattern_can_match_the_bucket` shows it, and is marked as expected to fail.
+**Fix.** No file has a name whose bucket is invalid, so that error means that the name is a pattern. Any other error is still raised.
+
+**Test.** `test_pattern_can_match_the_bucket` failed without the fix. The tester's script holds.

@@ -6,4 +6,7 @@
 
 **Cause.** `copyPermissions` in `internal/transfer/download.go` copies only the mode, whose group bits are the ACL's mask.
 
-**State.** Open. `test_download_grants_no_access_that_the_replaced_acl_denied` shows it, and is marked as expected to fail.
+**Fix.** On Linux, the temporary file gets the replaced file's ACL before its mode. If that has none, the ACL inherited from the directory is removed: the mode would have enabled its entries, which was the same bug.
+The file keeps mode 0600 if the ACL cannot be read or set, or if it has one and its group cannot be kept. It costs two system calls for each replaced file. The ACLs of macOS and NFSv4 are not copied.
+
+**Test.** Both cases of `test_download_keeps_the_acl_of_the_replaced_file` failed without the fix. The tester's script holds. Only root was tested.

@@ -6,4 +6,6 @@
 
 **Cause.** [The fix](duckdb-overwrite-keeps-old-files.md) looks for `DIRECTORY/DIRECTORY/` in `check_duckdb_path`, but DuckDB then asks for `DIRECTORY//DIRECTORY/`.
 
-**State.** Open. `test_duckdb_overwrite_with_trailing_slash_removes_old_files_or_fails` shows it, and is marked as expected to fail.
+**Fix.** The check accepts any number of slashes between the two, so the statement fails as it does without the slash.
+
+**Test.** All four cases of `test_overwrite_fails_for_a_url_with_a_trailing_slash` failed without the fix. The tester's script holds.

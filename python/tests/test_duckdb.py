@@ -79,6 +79,15 @@ def test_overwrite_of_a_directory_fails_unless_it_is_empty(connection, file_syst
     assert connection.execute(f"SELECT count(*) FROM 'ringcache://{directory}/**/*.csv'").fetchall() == [(1000,)]
 
 
+@pytest.mark.parametrize("suffix", ["/", "//"])
+@pytest.mark.parametrize("option", ["PER_THREAD_OUTPUT", "PARTITION_BY (day)"])
+def test_overwrite_fails_for_a_url_with_a_trailing_slash(connection, file_system, directory, option, suffix):
+    file_system.pipe(contents := {directory + "/data_1.csv": b"id\n-1\n"})
+    with pytest.raises(duckdb.Error, match="DuckDB cannot remove the files"):
+        connection.execute(f"COPY events TO 'ringcache://{directory}{suffix}' ({option}, OVERWRITE)")
+    assert file_system.cat(directory, recursive=True) == contents
+
+
 def test_overwrite_fails_through_a_directory_file_system(connection, file_system, directory):
     file_system.pipe(contents := {directory + "/table/data_1.csv": b"id\n-1\n"})
     connection.register_filesystem(fsspec.filesystem("dir", path=directory, fs=file_system))

@@ -54,3 +54,8 @@ def test_transfer_of_existing_name(file_system, directory, tmp_path, method, sou
     getattr(file_system, method)(sources, f"{output}/out/{destination}", recursive=source[0] == "d")
     result = (fsspec.filesystem("file") if method == "get" else file_system).get_mapper(f"{output}/out")
     assert {name: result.fs.read_text(f"{result.root}/{name}") for name in result} == expected
+
+
+def test_pattern_can_match_the_bucket(file_system, directory):
+    file_system.pipe(path := directory + "/file", b"data")
+    assert file_system.expand_path(path.replace("/", "*/", 1)) == [path]

@@ -8,6 +8,7 @@ import ctypes
 import errno
 import functools
 import os
+import re
 import sys
 import threading
 import traceback
@@ -70,6 +71,7 @@ def record_listing(directory: str | None, root: str = "") -> None:
 def check_duckdb_path(path: str) -> None:
     """For OVERWRITE, DuckDB joins a directory with the full paths from `ls`, and skips those that do not exist."""
     root, directory = _listed_directories.get(threading.get_ident()) or ("", "")
-    if directory and path.startswith(f"{root}{directory}/{directory}/") and is_called_by_duckdb():
+    joined_pattern = f"{re.escape(root + directory)}/+{re.escape(directory)}/"  # The URL can end in slashes.
+    if directory and re.match(joined_pattern, path) and is_called_by_duckdb():
         message = "DuckDB cannot remove the files of this directory for OVERWRITE: remove them first with rm"
         raise RingcacheError(errno.ENOTSUP, message, root + directory)

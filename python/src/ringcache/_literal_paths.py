@@ -10,9 +10,16 @@ from typing import Any
 from fsspec import AbstractFileSystem
 from fsspec.utils import other_paths
 
+from ._errors import RingcacheError
+
 
 def _is_literal_name(file_system: AbstractFileSystem, path: Any) -> bool:
-    return glob.has_magic(os.fspath(path)) and bool(file_system.exists(path))
+    try:
+        return glob.has_magic(os.fspath(path)) and bool(file_system.exists(path))
+    except RingcacheError as error:
+        if not str(error.strerror).startswith("InvalidBucketName:"):
+            raise
+        return False
 
 
 def expand_sources(
