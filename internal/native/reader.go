@@ -2,6 +2,7 @@ package native
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/auth"
 	"github.com/loxbridge/ringcache/internal/object"
@@ -17,6 +18,9 @@ type Reader struct {
 	IsNew bool
 	// Range is the client's, which the lookup does not always have.
 	Range object.Range
+	// ListedHash is the version in the client's latest listing at the endpoint, or 0. That was served ListedAge ago.
+	ListedHash uint64
+	ListedAge  time.Duration
 }
 
 // A CallerBinder is a Backend with a cache. An S3 endpoint binds it to the caller of each request.
@@ -35,7 +39,11 @@ func appendReader(buffer []byte, reader *Reader) []byte {
 	}
 	bits := setIf(reader.IsNew, flagIsNew) | getRangeFlags(&reader.Range)
 	buffer = binary.LittleEndian.AppendUint32(appendInt(buffer, int64(reader.ClientHash)), reader.EndpointID)
-	return appendRange(append(buffer, reader.Kind, byte(bits)), &reader.Range)
+	buffer = appendRange(append(buffer, reader.Kind, byte(bits)), &reader.Range)
+	if reader.ListedHash == 0 {
+		return buffer
+	}
+	return appendInt(appendInt(buffer, int64(reader.ListedHash)), int64(reader.ListedAge))
 }
 
 func (d *decoder) readReader(reader *Reader) {
@@ -46,4 +54,7 @@ func (d *decoder) readReader(reader *Reader) {
 	reader.Kind = d.readBytes(1)[0]
 	bits := d.readFlags()
 	reader.IsNew, reader.Range = bits.has(flagIsNew), d.readRange(bits)
+	if len(d.data) > 0 {
+		reader.ListedHash, reader.ListedAge = uint64(d.readInt()), time.Duration(d.readInt())
+	}
 }

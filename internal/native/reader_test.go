@@ -28,6 +28,7 @@ func TestLookupCarriesItsReader(t *testing.T) {
 	remote := native.NewRemote(cluster.GetAddresses()[0], nativetest.Unrestricted)
 	defer remote.Close()
 	sent := native.Reader{ClientHash: 1 << 63, EndpointID: 3, Kind: 2, IsNew: true, Range: object.Range{IsSet: true, IsSuffix: true, Length: 8}}
+	sent.ListedHash, sent.ListedAge = 1<<63+1, 5
 	_, err := remote.Stat(t.Context(), native.StatRequest{Path: "test/key", Reader: sent})
 	nativetest.Check(t, err)
 	if received := <-readers; received != sent {

@@ -104,7 +104,7 @@ type Request struct {
 	isNew      bool
 	// refusesUnread is set only for a delete at the path's owner, because no other record sees the reads of all endpoints.
 	refusesUnread bool
-	// listed is set only for a part copy, and for a range at its endpoint.
+	// listed is set only for a part copy, and for a range.
 	listed listedVersion
 	// copiedHash is set only for a copy. It is the store's version of the path just before.
 	copiedHash uint64
@@ -184,6 +184,14 @@ func (g *Guard) tryAdmit(
 	s, key := g.table.lockSet(request)
 	defer s.mutex.Unlock()
 	key, r := s.findForConnection(key, request)
+	if key&olderConnectionsBit != 0 && r.VersionHash != versionHash {
+		latest := s.find(key&^olderConnectionsBit, request)
+		if latest.VersionHash == versionHash && latest.hasSize && r.isFollowedBy(&latest, response) {
+			// The HEAD that caused the split belongs to this read, so the old and the new connections are of one pool.
+			key, r = key&^olderConnectionsBit, latest
+			r.splitAt = 0
+		}
+	}
 	followsListing := response.Kind == Ranged && r.precedes(&request.listed)
 	if r.VersionHash != versionHash {
 		isRelisted := followsListing && request.listed.VersionHash != r.VersionHash
@@ -209,7 +217,9 @@ func (g *Guard) tryAdmit(
 	if r.splitAt != 0 && response.Kind == Head && s.find(key|olderConnectionsBit, request).refusedHash == versionHash {
 		r.splitAt = 0
 	}
-	r.isBound = r.isBound || followsListing
+	if followsListing && request.endpointID == 0 { // An Owner misses the listings of endpoints that serve no range.
+		r.recordStart()
+	}
 	r.recordResponse(request, response)
 	s.store(key, &r)
 	return r, true

@@ -49,6 +49,15 @@ func newOwnerRequest(path object.Path, reader *native.Reader, receivedAt, now ti
 	}
 }
 
+// newOwnerRead is newOwnerRequest for a lookup of info. Only a listing of that version can have started another read.
+func newOwnerRead(lookup *native.StatRequest, info *object.Info, receivedAt, now time.Time) Request {
+	request := newOwnerRequest(lookup.Path, &lookup.Reader, receivedAt, now)
+	if hash := lookup.Reader.ListedHash; hash != 0 && hash == object.HashVersion(lookup.Path, info.ETag) {
+		request.listed = listedVersion{VersionHash: hash, Size: info.Size, ServedAt: readhistory.ToTime(now).Add(-lookup.Reader.ListedAge)}
+	}
+	return request
+}
+
 func newOwnerResponse(reader *native.Reader, info *object.Info) Response {
 	response := Response{Kind: Kind(reader.Kind), Version: info.Fingerprint, Attributes: info.Attributes, Range: reader.Range}
 	if response.Kind != Head {
@@ -63,13 +72,13 @@ func (o *Owner) tryAdmit(lookup *native.StatRequest, info *object.Info) bool {
 		return true
 	}
 	now := time.Now()
-	request, response := newOwnerRequest(lookup.Path, &lookup.Reader, now, now), newOwnerResponse(&lookup.Reader, info)
+	request, response := newOwnerRead(lookup, info, now, now), newOwnerResponse(&lookup.Reader, info)
 	_, isAdmitted := o.guard.tryAdmit(&request, &response, object.HashVersion(lookup.Path, info.ETag), unknownWrite)
 	return isAdmitted
 }
 
 func (o *Owner) admit(ctx context.Context, lookup *native.StatRequest, info *object.Info, receivedAt time.Time) error {
-	request, response := newOwnerRequest(lookup.Path, &lookup.Reader, receivedAt, time.Now()), newOwnerResponse(&lookup.Reader, info)
+	request, response := newOwnerRead(lookup, info, receivedAt, time.Now()), newOwnerResponse(&lookup.Reader, info)
 	served, isAdmitted := o.guard.admit(ctx, &request, &response)
 	foreignServedAt := served.getForeignServedAt(&request)
 	if isAdmitted || foreignServedAt == 0 || (!served.isBound && !mayFollowWrite(foreignServedAt, &info.Fingerprint)) {
@@ -238,6 +247,11 @@ func (g *Guard) NewReader(request *Request, kind Kind, selected object.Range) na
 	}
 	reader := g.newReader(request, new(g.table.get(request)))
 	reader.Kind, reader.Range = uint8(kind), selected
+	if kind == Ranged {
+		if listed := g.listings.get(request.ClientHash, request.Path); listed.ServedAt != 0 && listed.Size != unknownSize {
+			reader.ListedHash, reader.ListedAge = listed.VersionHash, listed.ServedAt.GetAge()
+		}
+	}
 	return reader
 }
 
