@@ -12,6 +12,9 @@ A tester who had not written them ran these fixes on real processes. Each row is
 | A client's first listing after two preloads | Complete |
 | An upgrade from 0.2.0, a rollback and a second upgrade | The pins, rules and trash stayed. |
 | 138 concurrent changes of rules | None failed. |
+| A stopped worker that misses an erasure around a restore or a deletion of `erasures.json` | It erased the blocks, and kept the pins. |
+| 229 reads of multipart uploads, with pauses and kills | Every byte was right. |
+| A worker of 0.2.0 that starts while the upgraded ones are down | It does not take the ring. |
 | The earlier scripts of the trash's encryption, a denied location, a restored `erasures.json` and a deleted `policy.json` | The first three hold. In the last, the command fails with `RuleReplaced`. |
 
 **Found.** [A deleted marker publishes nothing](deleted-marker-publishes-nothing.md), [a client misses its live endpoint](client-misses-its-live-endpoint.md), and [throttled keys wait in turn](throttled-bulk-delete-waits-in-turn.md).
