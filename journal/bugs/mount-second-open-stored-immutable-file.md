@@ -11,4 +11,4 @@ one of its writers has yet to close it, or it has had no close at all. The first
 
 **Tests.** `TestDroppedContent/truncate-command` and `second-writer` fail without the fix, and the tester's script holds.
 
-**Cost.** If the last writer is killed, the other's bytes are dropped with its own, although the other's `close` has succeeded. That was already so for processes that share an open.
+**Cost.** The kill of the last writer dropped the other's bytes too, until [a later fix](mount-kill-dropped-closed-immutable-file.md). That is still so for processes that share an open.

@@ -58,6 +58,8 @@ func (f *fileSystem) executeCloseLocked(s *sharedFile, action closeAction, close
 	switch action {
 	case actionDefer:
 		return f.deferTruncationLocked(s)
+	case actionDelegate:
+		s.hasDelegatedClose = true
 	case actionStore, actionStoreAfterKill:
 		return f.tryStoreLocked(s, action.getCause())
 	case actionRefuse:

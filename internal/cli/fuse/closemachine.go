@@ -16,7 +16,7 @@ import "slices"
 //  4. No close proves that the content is complete, so the version that it drops is copied to the trash. See planUpload.
 //  5. An immutable file has only one upload. It counts as an unfinished overwrite, and waits for any close that is certain to
 //     follow, unless its opener has written it and keeps no descriptor. If it is empty and /proc shows nothing, the RELEASE stores it.
-//     Of several opens with changes, the last to close stores it.
+//     Of several opens with changes, the last to close stores it, even after a kill if an earlier close depends on that.
 
 // changeKind is what the store lacks of the changes that were made through an open.
 type changeKind uint8
@@ -122,6 +122,8 @@ type fileState struct {
 	hasOtherOpen bool
 	// awaitsOtherClose is set if another open has changes, and is certain to be closed.
 	awaitsOtherClose bool
+	// hasDelegatedClose is set once a close has succeeded by leaving the upload of its bytes to another open.
+	hasDelegatedClose bool
 }
 
 func (s fileState) wouldEmpty() bool { return s.isEmpty && s.dropsStoredBytes }
@@ -160,6 +162,8 @@ const (
 	actionSkip
 	// actionDefer is actionSkip for an emptied file, and moves it to truncationDeferred.
 	actionDefer
+	// actionDelegate is actionSkip for an immutable file that another open will store, and sets fileState.hasDelegatedClose.
+	actionDelegate
 	// actionStore and actionStoreAfterKill upload the file. See getCause.
 	actionStore
 	actionStoreAfterKill
@@ -270,7 +274,10 @@ func (o openState) chooseActionIfImmutable(file fileState, event closeEvent) (op
 		if len(o.writers) == 0 {
 			o = o.clearChanges() // Otherwise its RELEASE would store the file.
 		}
-		return o, actionSkip
+		if file.isEmpty {
+			return o, actionSkip
+		}
+		return o, actionDelegate
 	}
 	found := openingProcesses{undetermined, undetermined, undetermined}
 	if event.closer != processUnknown {
@@ -293,7 +300,7 @@ func (o openState) chooseActionIfImmutable(file fileState, event closeEvent) (op
 // chooseActionAfterKill serves a close that is no evidence of complete content.
 func (o openState) chooseActionAfterKill(file fileState, event closeEvent) (openState, closeAction) {
 	switch {
-	case !file.isUnfinished():
+	case !file.isUnfinished(), file.hasDelegatedClose && len(o.writers) == 0 && !file.awaitsOtherClose:
 		return o, actionStoreAfterKill
 	case len(o.writers) > 0, file.hasOtherOpen:
 		return o, actionRefuse

@@ -37,6 +37,8 @@ func TestDroppedContent(t *testing.T) {
 	f.runInDirectory("mapping-at-shutdown", testChangedMappingAtShutdown)
 	f.runInDirectory("truncate-command", testTruncateCommandOnImmutableFile)
 	f.runInDirectory("second-writer", testSecondWriterOfImmutableFile)
+	f.runInDirectory("killed-second-writer", testKilledSecondWriterOfImmutableFile)
+	f.runInDirectory("failed-second-writer", testFailedSecondWriterOfImmutableFile)
 	f.runInDirectory("directory-rename", testDirectoryRenameDuringDrop)
 	f.runInDirectory("exit-in-outage", testExitWithManyFilesDuringHeldUploads)
 	f.runInDirectory("late-response", testDropWithLateUploadResponse)
@@ -131,6 +133,41 @@ func testSecondWriterOfImmutableFile(f fixture) {
 		f.closeInAgent(job, descriptor, 0)
 		f.checkStored(key, first+"second;third")
 	}
+}
+
+func testKilledSecondWriterOfImmutableFile(f fixture) {
+	const flags = unix.O_WRONLY | unix.O_CREAT | unix.O_APPEND
+	f.setRule("", "--immutable")
+	first, second, third := f.newAgent(), f.newAgent(), f.newAgent()
+	for _, key := range []string{"two-writers", "three-writers"} {
+		descriptor := f.openInAgent(first, key, flags)
+		f.writeInAgent(first, descriptor, "first;")
+		f.writeInAgent(second, f.openInAgent(second, key, flags), "second;")
+		if key == "three-writers" {
+			f.writeInAgent(third, f.openInAgent(third, key, flags), "third")
+		}
+		f.closeInAgent(first, descriptor, 0)
+	}
+	f.check(second.kill())
+	f.checkStored("two-writers", "first;second;")
+	f.checkStored("three-writers", absent)
+	f.check(third.kill())
+	f.checkStored("three-writers", "first;second;third")
+}
+
+// Only the second writer gets the error, so the mount keeps the content for the first.
+func testFailedSecondWriterOfImmutableFile(f fixture) {
+	const flags = unix.O_WRONLY | unix.O_CREAT | unix.O_APPEND
+	f = f.startOwnMount("--spool-dir", f.TempDir())
+	f.setRule("", "--immutable")
+	first, second := f.newAgent(), f.newAgent()
+	firstDescriptor, secondDescriptor := f.openInAgent(first, "log", flags), f.openInAgent(second, "log", flags)
+	f.writeInAgent(first, firstDescriptor, "first;")
+	f.writeInAgent(second, secondDescriptor, "second")
+	f.closeInAgent(first, firstDescriptor, 0)
+	f.putDirectly("log", "other")
+	f.closeInAgent(second, secondDescriptor, unix.EEXIST)
+	f.checkEqual("the saved file", f.readFile(f.waitForSavedFile("log")), "first;second")
 }
 
 // The number of uploads shows how often the exit has waited for --timeout.

@@ -21,7 +21,6 @@ func TestKnownIssuesOfStricterChecks(t *testing.T) {
 		return
 	}
 	f := startCluster(t).startMount("--spool-dir", t.TempDir())
-	f.runInDirectory("killed-second-writer", testKilledSecondWriterOfImmutableFile)
 	f.runInDirectory("reader-of-wal-index", testLockAfterRewriteOfWALIndex)
 	f.runInDirectory("lock-in-outage", testLockOfOwnFileInOutage)
 	f.runInDirectory("cached-file-in-outage", testCachedFileOnSecondMountInOutage)
@@ -33,18 +32,6 @@ func (f fixture) startStoreOutage() {
 		Kind: emulator.FaultError, Status: 503, Code: "ServiceUnavailable", Prefix: f.prefix,
 	})
 	f.check(err)
-}
-
-func testKilledSecondWriterOfImmutableFile(f fixture) {
-	const flags = unix.O_WRONLY | unix.O_CREAT | unix.O_APPEND
-	f.setRule("", "--immutable")
-	first, second := f.newAgent(), f.newAgent()
-	descriptor := f.openInAgent(first, "log", flags)
-	f.writeInAgent(first, descriptor, "first;")
-	f.writeInAgent(second, f.openInAgent(second, "log", flags), "second")
-	f.closeInAgent(first, descriptor, 0)
-	f.check(second.kill())
-	knownissue.Check(f.T, f.readStored("log") != absent, "the kill of a second writer keeps what the first has closed")
 }
 
 // A SQLite connection rewrites the index of a database in WAL mode if it sees no other lock, even with mode=ro.

@@ -91,7 +91,7 @@ func (f *fileSystem) leaveSharedLocked(h *handle) {
 	s := h.file
 	s.handles = slices.DeleteFunc(s.handles, func(other *handle) bool { return other == h })
 	if s.isDirty.Load() && !s.hasWriter() {
-		if isReported := s.needsRetry && h.state.job < jobLostWriter; !isReported {
+		if isReported := s.needsRetry && h.state.job < jobLostWriter && !s.hasDelegatedClose; !isReported {
 			f.keepDroppedContentLocked(context.Background(), s)
 		}
 		f.Logger.Error("discarded changes that are not stored", "path", s.owner.path, "size", s.size.Load())

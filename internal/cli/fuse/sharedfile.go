@@ -46,6 +46,8 @@ type sharedFile struct {
 	truncation truncationState
 	// needsRetry is set from a failed close until the content is stored. Meanwhile every close tries to store it.
 	needsRetry bool
+	// hasDelegatedClose is set from an actionDelegate until the content is stored.
+	hasDelegatedClose bool
 	// isKept is set from keepDroppedContentLocked until the next change.
 	isKept bool
 	// isExclusive and hasAppend are set while the store lacks a creation with O_EXCL, or an append.
@@ -64,6 +66,7 @@ func (s *sharedFile) describe(h *handle) fileState {
 		dropsStoredBytes:     s.isBaseReplaced || (s.truncation != truncationNone && s.base.Size > 0),
 		mayReplaceAnyVersion: s.mayReplaceAnyVersion(),
 		needsRetry:           s.needsRetry,
+		hasDelegatedClose:    s.hasDelegatedClose,
 		isUnlinked:           isUnlinked,
 		isImmutable:          s.isImmutable.Load(),
 		isMapped:             s.pages.isMapped(),
@@ -197,7 +200,7 @@ func (s *sharedFile) markStored() {
 	s.dropStream()
 	s.isDirty.Store(false)
 	s.truncation, s.uncertain = truncationNone, uncertainUploads{}
-	s.isBaseReplaced, s.isExclusive, s.hasAppend = false, false, false
+	s.isBaseReplaced, s.isExclusive, s.hasAppend, s.hasDelegatedClose = false, false, false, false
 	s.clearChanges()
 }
 
