@@ -11,6 +11,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -28,6 +29,9 @@ func TestRepliesFollowTheCurrentState(t *testing.T) {
 	f := startCluster(t).startMount()
 	f.runInDirectory("append-beside-creator", testAppendBesideCreator)
 	f.runInDirectory("lock-of-shared-file", testLockOfSharedFile)
+	f.runInDirectory("lock-of-mapped-database", testLockOfMappedDatabase)
+	f.runInDirectory("reader-of-wal-index", testLockAfterRewriteOfWALIndex)
+	f.runInDirectory("lock-in-outage", testLockOfWALIndexInOutage)
 	f.runInDirectory("sidecar-reader", testSidecarReaderKeepsOneVersion)
 	f.runInDirectory("file-over-listed-directory", testFileOverListedDirectory)
 	f.runInDirectory("listing-after-lookup", testFirstListingAfterLookup)
@@ -67,6 +71,62 @@ func testLockOfSharedFile(f fixture) {
 		f.put(key, []byte("2"))
 		f.lockInAgent(reader, descriptor, unix.F_UNLCK, 0)
 		f.lockInAgent(reader, descriptor, unix.F_RDLCK, unix.ESTALE)
+	}
+}
+
+// mapFirstByte maps file until the end of the test, and reads its first page.
+func (f fixture) mapFirstByte(file *os.File, protection int, expected string) []byte {
+	mapping, err := unix.Mmap(int(file.Fd()), 0, 1, protection, unix.MAP_SHARED)
+	f.check(err)
+	f.Cleanup(func() { f.check(unix.Munmap(mapping)) })
+	f.checkEqual("the mapped byte", string(mapping), expected)
+	return mapping
+}
+
+// openWALIndexes creates and maps two files as SQLite does. The second is stored, as by the close of another connection.
+func (f fixture) openWALIndexes() (indexes []*os.File) {
+	for _, key := range []string{"unstored-shm", "stored-shm"} {
+		index := f.open(key, os.O_RDWR|os.O_CREATE)
+		f.write(index, "index")
+		f.mapFirstByte(index, unix.PROT_READ|unix.PROT_WRITE, "i")[0] = 'I'
+		indexes = append(indexes, index)
+	}
+	f.check(indexes[1].Sync())
+	f.checkStored("stored-shm", "Index")
+	return indexes
+}
+
+// SQLite maps a database with PRAGMA mmap_size, but changes it only by write.
+func testLockOfMappedDatabase(f fixture) {
+	database := f.open("database", os.O_RDWR|os.O_CREATE)
+	f.write(database, "1")
+	f.mapFirstByte(database, unix.PROT_READ, "1")
+	f.check(database.Sync())
+	f.put("database", []byte("2"))
+	f.checkError(unix.FcntlFlock(database.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}), syscall.ESTALE)
+}
+
+// A SQLite connection rewrites the index of a database in WAL mode if it sees no other lock, even with mode=ro.
+func testLockAfterRewriteOfWALIndex(f fixture) {
+	second := f.startOwnMount()
+	for _, index := range f.openWALIndexes() {
+		reader := second.open(filepath.Base(index.Name()), os.O_RDWR|os.O_CREATE)
+		f.write(reader, "rebuilt index")
+		f.check(reader.Close())
+		f.check(unix.FcntlFlock(index.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
+	}
+}
+
+// SQLite repeats a failed lock of its index 100 times for one statement.
+func testLockOfWALIndexInOutage(f fixture) {
+	f = f.startOwnMount("--timeout=2s")
+	f.setRule("", "--staleness=1s")
+	indexes := f.openWALIndexes()
+	f.startStoreOutage()
+	defer f.clearFaults()
+	time.Sleep(1500 * time.Millisecond) // The cached states of the files expire.
+	for _, index := range indexes {
+		f.check(unix.FcntlFlock(index.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}))
 	}
 }
 

@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"os"
 	"testing"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
@@ -21,8 +18,6 @@ func TestKnownIssuesOfStricterChecks(t *testing.T) {
 		return
 	}
 	f := startCluster(t).startMount("--spool-dir", t.TempDir())
-	f.runInDirectory("reader-of-wal-index", testLockAfterRewriteOfWALIndex)
-	f.runInDirectory("lock-in-outage", testLockOfOwnFileInOutage)
 	f.runInDirectory("cached-file-in-outage", testCachedFileOnSecondMountInOutage)
 	f.runInDirectory("reopen-after-rename", testReopenAfterRename)
 }
@@ -32,30 +27,6 @@ func (f fixture) startStoreOutage() {
 		Kind: emulator.FaultError, Status: 503, Code: "ServiceUnavailable", Prefix: f.prefix,
 	})
 	f.check(err)
-}
-
-// A SQLite connection rewrites the index of a database in WAL mode if it sees no other lock, even with mode=ro.
-func testLockAfterRewriteOfWALIndex(f fixture) {
-	f.put("database-shm", []byte("index"))
-	writer := f.open("database-shm", os.O_RDWR)
-	reader := f.startOwnMount().open("database-shm", os.O_RDWR)
-	f.write(reader, "rebuilt index")
-	f.check(reader.Close())
-	err := unix.FcntlFlock(writer.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
-	knownissue.Check(f.T, err == nil, "a read-only SQLite connection on another mount does not stop the only writer")
-}
-
-// SQLite repeats a failed lock of its index 100 times for one statement.
-func testLockOfOwnFileInOutage(f fixture) {
-	f = f.startOwnMount("--timeout=2s")
-	f.setRule("", "--staleness=1s")
-	index := f.open("database-shm", os.O_RDWR|os.O_CREATE)
-	f.write(index, "index")
-	f.startStoreOutage()
-	time.Sleep(1500 * time.Millisecond) // The cached absence of the file expires.
-	err := unix.FcntlFlock(index.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK})
-	f.clearFaults()
-	knownissue.Check(f.T, err == nil, "an open SQLite connection can lock its index in a store outage")
 }
 
 func testCachedFileOnSecondMountInOutage(f fixture) {

@@ -104,5 +104,6 @@ func (f *fileSystem) leaveSharedLocked(h *handle) {
 	}
 	if len(s.handles) == 0 {
 		s.isImmutable.Store(false)
+		s.wasChangedByMapping.Store(false)
 	}
 }

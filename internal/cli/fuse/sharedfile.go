@@ -20,6 +20,8 @@ type sharedFile struct {
 	isDirty atomic.Bool
 	// isImmutable is set from a creation under an immutable rule until the file has no handle.
 	isImmutable atomic.Bool
+	// wasChangedByMapping is set from the write-back of a page until the file has no handle.
+	wasChangedByMapping atomic.Bool
 
 	// origin is the node of the version whose inode number the file has, or nil. The file's handles pin it, so that no
 	// other node gets that number. originKey is its key, or zero once unlinkOriginsLocked has unlinked it.
@@ -226,6 +228,7 @@ func (s *sharedFile) markChanged(h *handle, lockOwner uint64) {
 // back through any of them. For the same reason it is an overwrite only if they all are.
 func (s *sharedFile) markChangedByMapping() {
 	s.markDirty()
+	s.wasChangedByMapping.Store(true)
 	kind := changeOverwrite
 	for _, h := range s.handles {
 		if h.isWriter {

@@ -14,6 +14,7 @@ import (
 //     lock while others write, and after their checkpoint would read the old pages instead of the log.
 //
 // A descriptor of a shared file sees this mount's changes, so its lock is refused only if another client has replaced the file.
+// Shared memory is exempt: see isSharedMemory.
 //
 // flock, which programs mostly apply to files whose content they ignore, has neither rule.
 
@@ -47,7 +48,10 @@ func (f *fileSystem) acquireLock(request fileLock) (changed <-chan struct{}, err
 // that from another client's write.
 func (f *fileSystem) checkSharedFileIsCurrent(s *sharedFile) error {
 	p := s.owner
-	if path := f.paths.getPath(p); path != "" {
+	if path, visible := f.paths.getPath(p), p.visible.Load(); path != "" && visible != nil && visible.file == s {
+		if s.isSharedMemory(visible.isMapped) {
+			return nil
+		}
 		version, err := f.statFile(path)
 		if visible := p.visible.Load(); err != nil || (visible.isCurrent(version) && visible.file == s) {
 			return err
@@ -55,7 +59,7 @@ func (f *fileSystem) checkSharedFileIsCurrent(s *sharedFile) error {
 	}
 	p.mu.Lock()
 	defer p.unlock()
-	if p.path == "" {
+	if p.path == "" || s.isSharedMemory(s.pages.isMapped()) {
 		return nil
 	}
 	version, err := f.statOpenPathLocked(p)
@@ -63,6 +67,12 @@ func (f *fileSystem) checkSharedFileIsCurrent(s *sharedFile) error {
 		return syscall.ESTALE
 	}
 	return err
+}
+
+// isSharedMemory reports whether processes of this mount both map and change s, as SQLite does with its WAL index. Their locks
+// order the accesses to those pages, which no stored version reflects. A file that is mapped only to be read does not count.
+func (s *sharedFile) isSharedMemory(isMapped bool) bool {
+	return isMapped && (s.isDirty.Load() || s.wasChangedByMapping.Load())
 }
 
 // checkVersionIsCurrentLocked follows this mount's renames, and exempts a file that it has unlinked.
