@@ -5,6 +5,7 @@ package fuse_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -38,6 +39,7 @@ func TestRepliesFollowTheCurrentState(t *testing.T) {
 	f.runInDirectory("lookup-of-own-directory", testLookupOfOwnDirectory)
 	f.runInDirectory("failed-listing", testFailedListingIsNoEnd)
 	f.runInDirectory("bound-file", testOpenOfBoundFile)
+	f.runInDirectory("reopen-after-rename", testReopenAfterRename)
 	f.runInDirectory("open-beside-overwrites", testOpenBesideOverwrites)
 }
 
@@ -220,6 +222,36 @@ func testOpenOfBoundFile(f fixture) {
 	f.checkError(err, syscall.ESTALE)
 	f.check(f.client.Delete(f.Context(), f.getObjectPath("f")))
 	_, err = os.ReadFile(target)
+	f.checkError(err, syscall.ESTALE)
+}
+
+// No page is cached, and the first descriptor is closed before the second is read.
+func testReopenAfterRename(f fixture) {
+	for key, command := range map[string]string{
+		"renamed":        "mv renamed renamed.old",
+		"rotated":        "mv rotated rotated.old; echo new > rotated",
+		"removed":        "rm removed",
+		"temporary":      "mv temporary temporary.old; rm temporary.old",
+		"directory/file": "mv directory directory.old",
+	} {
+		content := strings.Repeat(key, 1<<17)
+		f.put(key, []byte(content))
+		first := f.open(key, os.O_RDONLY)
+		f.runShell(command)
+		second, err := os.Open(fmt.Sprint("/proc/self/fd/", first.Fd()))
+		f.check(err)
+		f.check(first.Close())
+		actual, err := io.ReadAll(second)
+		f.check(errors.Join(err, second.Close()))
+		if string(actual) != content {
+			f.Fatalf("after %q, /proc/self/fd gave %d bytes that differ from the %d opened ones", command, len(actual), len(content))
+		}
+	}
+
+	f.put("replaced", []byte("old"))
+	reader := f.open("replaced", os.O_RDONLY)
+	f.runShell("echo new > next; mv next replaced")
+	_, err := os.ReadFile(fmt.Sprint("/proc/self/fd/", reader.Fd()))
 	f.checkError(err, syscall.ESTALE)
 }
 

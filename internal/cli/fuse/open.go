@@ -105,11 +105,11 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Open
 	}
 	switch {
 	case n.kind == versionNode && !isWriter:
-		if err := f.checkOpenedVersion(n, key); err != nil {
+		if isReopened, err := f.checkOpenedVersion(n, key, out); isReopened || err != nil {
 			return f.toStatus("open", path, err)
 		}
 		f.history.RecordRead(path, n.version.ETag, readhistory.Time(n.lookupStartedAt.Load()))
-		f.openVersion(n, path, out)
+		f.openVersion(n, path, f.paths.acquire(path), out)
 		return gofuse.OK
 	case n.kind == sharedNode && f.joinShared(n.file, key, in.Flags, isWriter, out):
 		return gofuse.OK
@@ -128,21 +128,52 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Open
 
 // checkOpenedVersion returns ESTALE if n is no longer the version of key.path. The kernel sends no lookup for the root of a bind
 // mount. For any other open it repeats the lookup once, whose result then needs no check: frequent overwrites must not fail it.
-func (f *fileSystem) checkOpenedVersion(n *node, key reservationKey) error {
+// If isReopened is true, reopenMovedVersion has served the open instead.
+func (f *fileSystem) checkOpenedVersion(n *node, key reservationKey, out *gofuse.OpenOut) (isReopened bool, _ error) {
 	refusedAt, isRepeated := f.refusedOpens.LoadAndDelete(key)
 	if isRepeated && n.lookupStartedAt.Load() >= refusedAt.(int64) {
-		return nil
+		return false, nil
 	}
 	version, err := f.statFile(key.path)
 	if err != nil || version.ETag == n.version.ETag {
-		return err
+		return false, err
+	}
+	for h := range f.handles.all() {
+		if h.node == n && f.paths.getPath(h.path) != key.path && f.reopenMovedVersion(h, version.Exists(), out) {
+			return true, nil
+		}
 	}
 	if !isRepeated || key.pid == unknownPID {
 		now := int64(readhistory.Now())
 		f.refusedOpens.Store(key, now)
 		time.AfterFunc(f.Timeout, func() { f.refusedOpens.CompareAndDelete(key, now) })
 	}
-	return syscall.ESTALE
+	return false, syscall.ESTALE
+}
+
+// reopenMovedVersion opens the version of source again after this mount has renamed or unlinked it, as /dev/fd/N does. It refuses
+// an unlinked version whose name has another file (isNameReused), because a bind mount sends the same request.
+func (f *fileSystem) reopenMovedVersion(source *handle, isNameReused bool, out *gofuse.OpenOut) bool {
+	p := source.path
+	if !f.paths.retain(p) {
+		return false
+	}
+	p.mu.Lock()
+	defer p.unlock()
+	isCurrent := (p.path != "" || !isNameReused) && f.checkVersionIsCurrentLocked(source) == nil
+	source.reader.mu.Lock()
+	defer source.reader.mu.Unlock()
+	if !isCurrent || source.reader.isClosed.Load() {
+		f.paths.release(p)
+		return false
+	}
+	h := f.openVersion(source.node, source.reader.openedPath, p, out)
+	f.followRenamesLocked(h)
+	if preserved := source.reader.preserved.Load(); preserved != nil {
+		preserved.referenceCount.Add(1)
+		h.reader.preserved.Store(preserved)
+	}
+	return true
 }
 
 // prepareChangeInPlace finds at the open what would otherwise fail the close, which shells and mappings do not check: a

@@ -44,19 +44,21 @@ type reader struct {
 	cancelStream context.CancelFunc
 }
 
-func (f *fileSystem) openVersion(n *node, path object.Path, out *gofuse.OpenOut) {
+// openVersion adds a handle, which takes over the caller's reference to p.
+func (f *fileSystem) openVersion(n *node, path object.Path, p *openPath, out *gofuse.OpenOut) *handle {
 	version := n.version
 	f.nodes.pin(n)
 	r := &reader{openedPath: path, version: version, path: path, nextOffset: -1}
 	r.needsBlocksAhead = version.Size > blockSize && !hasLargeReadAhead(f.device.Load())
 	r.isColumnRead = f.canMapDirectFiles && f.columnPolicy.selectsDirectReads(path, version.Size)
 	r.file.Store(f.Client.OpenVersion(context.Background(), path, version))
-	h := &handle{path: f.paths.acquire(path), node: n, reader: r}
+	h := &handle{path: p, node: n, reader: r}
 	*out = gofuse.OpenOut{Fh: f.handles.add(h), OpenFlags: gofuse.FOPEN_KEEP_CACHE | gofuse.FOPEN_NOFLUSH}
 	isLarge := f.DirectReadSize > 0 && version.Size >= f.DirectReadSize
 	if f.canMapDirectFiles && (isLarge || r.isColumnRead) {
 		out.OpenFlags |= gofuse.FOPEN_DIRECT_IO
 	}
+	return h
 }
 
 // isDirectRead relies on the fact that only a direct read names its process. The others fill pages, for mmap too.
