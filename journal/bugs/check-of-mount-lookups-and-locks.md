@@ -5,7 +5,8 @@ Each case ran on real processes, on this build and on 0.2.0.
 
 ## Found
 
-All are open and new: each holds on 0.2.0, and without its trigger. The tests are in `TestKnownIssuesOfStricterChecks`.
+All were new: each holds on 0.2.0, and without its trigger. Only [`cached-file-in-outage`](mount-cached-file-unreachable-in-outage.md) is still open, in `TestKnownIssuesOfStricterChecks`.
+The others are fixed: [the kill](mount-kill-dropped-closed-immutable-file.md), [the two locks](mount-lock-check-stopped-wal-database.md) and [the reopening](mount-renamed-file-could-not-be-reopened.md).
 
 | Test | How it showed | Cause |
 |---|---|---|
