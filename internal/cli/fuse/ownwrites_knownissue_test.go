@@ -1,0 +1,53 @@
+//go:build fuse
+
+package fuse_test
+
+import (
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
+	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
+	"github.com/loxbridge/ringcache/internal/tools/emulator"
+)
+
+func TestKnownIssuesOfOwnWrites(t *testing.T) {
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
+	f := startCluster(t).startMount()
+	f.runInDirectory("replacement-after-own-overwrite", testReplacementAfterOwnOverwrite)
+	f.runInDirectory("removal-of-multipart-copy", testRemovalOfMultipartCopy)
+}
+
+// The first key of a subdirectory dates its parent, and has the ETag of this mount's overwrite again.
+func testReplacementAfterOwnOverwrite(f fixture) {
+	const key = "run/step-9/rank-0/model"
+	f.writeTwoCheckpoints("run")
+	f.check(os.WriteFile(f.getPath(key), []byte("config"), 0o644))
+	waitForNextSecond()
+	f.check(f.client.Delete(f.Context(), f.getObjectPath(key)))
+	f.put(key, []byte("config"))
+	f.put("run/step-9/rank-0/weights", []byte("newest"))
+	isOrdered := f.getModificationTime("run/step-9").After(f.getModificationTime("run/step-10"))
+	knownissue.Check(f.T, isOrdered, "another client's replacement of a directory advances its time")
+}
+
+// The failed DELETE makes the worker send the copy to out/a as a multipart upload, which starts in a later second.
+func testRemovalOfMultipartCopy(f fixture) {
+	for _, key := range []string{"tmp/a", "tmp/_SUCCESS", "out/a"} {
+		f.put(key, []byte("x"))
+	}
+	f.addKeyFault(emulator.FaultError, 1, "DeleteObject", "out/a")
+	f.check(f.client.Delete(f.Context(), f.getObjectPath("out/a")))
+	_, err := f.control.AddFault(f.Context(), emulator.Fault{
+		Kind: emulator.FaultError, Status: 403, Prefix: f.getObjectPath("out/_SUCCESS"), Operations: []string{"CopyObject"},
+	})
+	f.check(err)
+	finish := f.startRename("tmp", "out", "CreateMultipartUpload", "out/a")
+	waitForNextSecond()
+	f.checkError(finish(), syscall.EACCES)
+	f.clearFaults()
+	knownissue.Check(f.T, f.readStored("out/a") == absent, "a failed rename removes a copy that was sent as a multipart upload")
+}
