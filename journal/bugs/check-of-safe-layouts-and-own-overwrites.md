@@ -6,7 +6,7 @@ By a model that did not write them, on real workers and mounts, beside release 0
 
 - New: [another client's new checkpoint counts as the mount's own overwrite](replaced-checkpoint-counts-as-own-overwrite.md).
 - [A failed rename keeps its own multipart copy](failed-rename-keeps-multipart-copy.md).
-- Seen once each, here and in 0.2.0, without a marked test: a file that is created in an old checkpoint, and closed after the next checkpoint, makes the old one the newest.
+- Also in 0.2.0: [a late close makes an old checkpoint the newest](late-close-makes-old-checkpoint-newest.md).
 - A cost: a write is refused only after its parts are uploaded. Two refused `fsync` calls and a `close` of four bytes took 15 s and about 50 uploads.
 
 ## What held

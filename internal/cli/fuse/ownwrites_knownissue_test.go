@@ -19,6 +19,19 @@ func TestKnownIssuesOfOwnWrites(t *testing.T) {
 	f := startCluster(t).startMount()
 	f.runInDirectory("replacement-after-own-overwrite", testReplacementAfterOwnOverwrite)
 	f.runInDirectory("removal-of-multipart-copy", testRemovalOfMultipartCopy)
+	f.runInDirectory("late-close", testTimesAfterLateClose)
+}
+
+func testTimesAfterLateClose(f fixture) {
+	f.check(os.Mkdir(f.getPath("step-1"), 0o755))
+	log := f.open("step-1/log", os.O_CREATE|os.O_WRONLY)
+	f.write(log, "x")
+	waitForNextSecond()
+	f.put("step-2/model", nil)
+	waitForNextSecond()
+	f.check(log.Close())
+	isOrdered := f.getModificationTime("step-1").Before(f.getModificationTime("step-2"))
+	knownissue.Check(f.T, isOrdered, "the first close of a new file leaves the time of its directory")
 }
 
 // The first key of a subdirectory dates its parent, and has the ETag of this mount's overwrite again.
