@@ -9,6 +9,6 @@
 
 **Cause.** `refreshFromSeed` ignores `ErrOtherCluster` from a member, which `refreshRing` follows with a handshake. It also draws one seed from all of them every 2 to 4 s, where it drew only from those outside the ring.
 
-**Open.** A fix is to ask one seed outside the ring and then one member in each round, and to follow `ErrOtherCluster`. Both tests hold with it.
+**Fix,** by the tester: ask one seed outside the ring and then one member in each round, and follow `ErrOtherCluster`. Both tests hold with it.
 
-**Tests.** `TestKnownIssueClientIgnoresItsSeedAfterRestartOfFewerWorkers` and `TestKnownIssueClientRarelyAsksItsSeedOutsideTheRing`.
+**Tests.** `TestClientAsksItsSeedAfterRestartOfFewerWorkers` and `TestClientAsksItsSeedOutsideTheRing`.

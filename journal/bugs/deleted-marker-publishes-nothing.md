@@ -7,6 +7,9 @@ while the emulator held the response. The next read returned the old file, again
 
 **Cause.** `syncRevealedPath` leaves the directory's sync to its own lookup of the marker, and an absent marker needs none. The simulator's checker exempts every marker that changes after the response.
 
-**Open.** A fix is to sync the directory if the lookup finds no marker although the response has shown one. With it, 0 of 9 reads were stale.
+**Fix,** by the tester: sync the directory if the lookup finds no marker although the response has shown one. With it, 0 of 9 reads were stale.
 
-**Test.** `TestKnownIssueRevealedMarkerPublishesNothingAfterItsDeletion`.
+**Test.** `TestScriptRevealedMarkerPublishesAfterItsDeletion`.
+
+The simulator's oracle had exempted every marker that changed after the response. It now binds one that was only deleted.
+By reading, one case remains: the marker is replaced meanwhile by the version that its home has already confirmed, with that version's Last-Modified.

@@ -175,7 +175,11 @@ func (s *simulation) newRevealedSync(k *keyHistory) operation {
 			reply(err, func(arrivedAt time.Duration) {
 				s.recordSync(k, arrivedAt, revealed.IsRemoval)
 				k.explicitlySyncedSince = max(k.explicitlySyncedSince, arrivedAt)
-				if k.versions[len(k.versions)-1].writtenAt <= shownAt { // Otherwise the owner can have read a later version.
+				last := len(k.versions) - 1
+				if shown.Exists() && !k.getLatest().Exists() {
+					last--
+				}
+				if k.versions[last].writtenAt <= shownAt { // Otherwise the owner can have read a later version.
 					s.recordMarker(k, shown, shownAt)
 				}
 			})

@@ -185,20 +185,27 @@ func (r *Router) FetchRing(ctx context.Context) (ring.Document, error) {
 	return source.remote.GetRing(ctx)
 }
 
-// refreshFromSeed asks one seed at a time, since all clients have the same few seeds. A member among them is asked over its own
-// connection, and any other takes a handshake.
+// refreshFromSeed asks one seed at a time, since all clients have the same few seeds: first one outside the ring, which takes a
+// handshake, and then a member over its own connection.
 func (r *Router) refreshFromSeed(known *table, faultDuration time.Duration) {
 	if len(r.seeds) == 0 || !r.isAskingSeed.CompareAndSwap(false, true) {
 		return
 	}
 	defer r.isAskingSeed.Store(false)
-	seed := r.seeds[rand.N(len(r.seeds))]
-	if index := slices.IndexFunc(known.targets, func(member *target) bool { return member.address == seed }); index < 0 {
-		r.refreshFromAddress(known, seed)
-	} else if member := known.targets[index]; member.remote != nil && member.isAskedForRing.CompareAndSwap(false, true) {
-		update, err := queryMember(r.ctx, member, known)
-		if member.isAskedForRing.Store(false); err == nil {
-			r.applyUpdate(known, &update, true)
+	if others := slices.DeleteFunc(slices.Clone(r.seeds), func(seed string) bool { return hasAddress(&known.Document, seed) }); len(others) > 0 {
+		r.refreshFromAddress(known, others[rand.N(len(others))])
+	}
+	members := slices.DeleteFunc(slices.Clone(known.targets), func(member *target) bool {
+		return member.remote == nil || !slices.Contains(r.seeds, member.address)
+	})
+	if len(members) > 0 && r.table.Load() == known {
+		if member := members[rand.N(len(members))]; member.isAskedForRing.CompareAndSwap(false, true) {
+			update, err := queryMember(r.ctx, member, known)
+			if member.isAskedForRing.Store(false); err == nil {
+				r.applyUpdate(known, &update, true)
+			} else if errors.Is(err, rpc.ErrOtherCluster) {
+				r.refreshFromAddress(known, member.address)
+			}
 		}
 	}
 	_ = clock.Sleep(r.ctx, getRepeatDelay(seedInterval, faultDuration))

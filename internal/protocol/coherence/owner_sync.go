@@ -38,8 +38,9 @@ func (o *owner) syncRevealedPath(revealed Revelation, priority scheduler.Priorit
 			done(err)
 			return
 		}
-		o.guessVersion(path, priority, func(_ object.Fingerprint, _ object.StorageClass, _ scheduler.Payload, err error) {
-			if err != nil { // The marker can be new, and a sync needs no store request.
+		o.guessVersion(path, priority, func(version object.Fingerprint, _ object.StorageClass, _ scheduler.Payload, err error) {
+			// The revealed marker can be new, also if it has been deleted since, and a sync needs no store request.
+			if err != nil || (!revealed.IsAbsent && !version.Exists()) {
 				o.syncPath(path, revealed.IsRemoval, done)
 				return
 			}

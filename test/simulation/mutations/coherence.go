@@ -307,6 +307,8 @@ var coherenceMutations = []mutation{
 		"o.revokePath(path, revealed.IsRemoval, readMarker)", "readMarker(nil)"),
 	removeRule("R14 A revealed marker is looked up", "protocol/coherence/owner_sync.go",
 		"if !o.isMarkerKey(path.Key()) {", "if !o.isMarkerKey(path.Key()) || !revealed.IsAbsent {"),
+	removeRule("R14 A revealed marker that is deleted syncs its directory", "protocol/coherence/owner_sync.go",
+		"(!revealed.IsAbsent && !version.Exists())", "(false && version.Exists())"),
 	removeRule("R14 A revealed absence ends a confirmation", "protocol/coherence/owner_sync.go",
 		"if revealed.IsAbsent {", "if false {"),
 	removeRule("R14 A response serves its markers after their confirmation", "protocol/coherence/page_markers.go",

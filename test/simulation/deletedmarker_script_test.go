@@ -3,12 +3,10 @@ package simulation
 import (
 	"testing"
 	"time"
-
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 // The marker is deleted between the store's response, which a client receives, and the owner's lookup.
-func TestKnownIssueRevealedMarkerPublishesNothingAfterItsDeletion(t *testing.T) {
+func TestScriptRevealedMarkerPublishesAfterItsDeletion(t *testing.T) {
 	s, data, marker := startWithConfirmedMarker(t)
 	s.putDirectly(data)
 	s.wait(time.Millisecond)
@@ -22,5 +20,7 @@ func TestKnownIssueRevealedMarkerPublishesNothingAfterItsDeletion(t *testing.T) 
 	s.wait(time.Millisecond)
 	headCount := s.traffic.storeRequests[storeHead]
 	s.stat(data)
-	knownissue.Check(t, s.traffic.storeRequests[storeHead] > headCount, "a returned marker ends the cached versions of its directory")
+	if s.traffic.storeRequests[storeHead] == headCount {
+		t.Error("the stat took no HEAD, expected the returned marker to end the cached versions of its directory")
+	}
 }

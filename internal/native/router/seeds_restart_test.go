@@ -10,7 +10,6 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/ring"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
 )
 
@@ -50,17 +49,19 @@ func countFailedClients(t *testing.T, seeds []string, changeRing func()) int64 {
 }
 
 // One client can select the restarted member at random, but not all of them.
-func TestKnownIssueClientIgnoresItsSeedAfterRestartOfFewerWorkers(t *testing.T) {
+func TestClientAsksItsSeedAfterRestartOfFewerWorkers(t *testing.T) {
 	t.Parallel()
 	cluster, restarted := startBranch(t, 1, 10), startBranch(t, 1, 20)
 	inheritDirectory(cluster.Workers[0], restarted)
 	addStoppedMembers(t, cluster, 200)
 	failureCount := countFailedClients(t, cluster.GetAddresses(), func() { reuseAddress(cluster.Workers[0], restarted.Workers[0]) })
-	knownissue.Check(t, failureCount == 0, "a client finds the restarted ring at a seed that was a member")
+	if failureCount > 0 {
+		t.Errorf("%d clients have failed, expected that a client finds the restarted ring at a seed that was a member", failureCount)
+	}
 }
 
 // One client can select the new address at random, but not all of them.
-func TestKnownIssueClientRarelyAsksItsSeedOutsideTheRing(t *testing.T) {
+func TestClientAsksItsSeedOutsideTheRing(t *testing.T) {
 	t.Parallel()
 	cluster, restarted := startBranch(t, 1, 10), startBranch(t, 1, 20)
 	inheritDirectory(cluster.Workers[0], restarted)
@@ -71,5 +72,7 @@ func TestKnownIssueClientRarelyAsksItsSeedOutsideTheRing(t *testing.T) {
 		cluster.Workers[0].Server.Close()
 		restarted.Workers[0].Proxy.Redirect(upstream)
 	})
-	knownissue.Check(t, failureCount == 0, "a client finds the ring at the one seed that was no member")
+	if failureCount > 0 {
+		t.Errorf("%d clients have failed, expected that a client finds the ring at the one seed that was no member", failureCount)
+	}
 }
