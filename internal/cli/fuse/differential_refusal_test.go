@@ -32,6 +32,8 @@ type refusalModel struct {
 	// knownRefusalCount is the number of refusals in the mount's log before the current step.
 	knownRefusalCount int
 	isRecovering      bool
+	// hasAgentExited is set if a process has exited in the current step, whose closes report no error.
+	hasAgentExited bool
 }
 
 // refusal is the panic that ends a step whose call the mount has refused. The local file system does not get that call.
@@ -94,6 +96,7 @@ func (c *comparison) endStepIfRefused(d *descriptor, call systemCall) {
 }
 
 func (c *comparison) runRefusableStep(step func()) {
+	c.hasAgentExited = false
 	for version, count := range c.faultCounts {
 		if count >= 2 && version.content != absent { // Otherwise no refusal is accepted, whichever step it belongs to.
 			c.knownRefusalCount = len(c.listRefusals())

@@ -325,7 +325,7 @@ func (c *comparison) checkStore(synced ...*modelFile) {
 	for _, name := range fileNames {
 		file, stored, local := c.files[name], c.readStored(name), c.readLocal(name)
 		isDue := len(c.findWriters(file)) == 0 || slices.Contains(synced, file)
-		if isDue && stored != local { // An exit reports no error.
+		if isDue && stored != local && c.hasAgentExited { // An exit reports no error.
 			c.endStepIfRefused(nil, systemCall{})
 		}
 		if isDue || stored != file.stored {
@@ -521,6 +521,7 @@ func (c *comparison) removeAgent(a *agent, closed []*descriptor, cause string) {
 		c.removeDescriptor(d)
 	}
 	c.agents = slices.DeleteFunc(c.agents, func(other *agent) bool { return other == a })
+	c.hasAgentExited = true
 	c.trace = append(c.trace, fmt.Sprintf("process %d: %s", a.pid, cause))
 }
 
