@@ -38,8 +38,8 @@ type directoryTime struct {
 type ownOverwrite struct {
 	// etag is zero during the upload, when any version can be its result.
 	etag object.ETag
-	// writtenAt is the first Last-Modified that the mount has seen with etag, or 0. replacedAt dates the file for its
-	// directory. Both are Unix seconds.
+	// writtenAt is the end of the upload, and then the Last-Modified that the mount has seen with etag. A later version is another
+	// client's. replacedAt dates the file for its directory. Both are Unix seconds.
 	writtenAt, replacedAt int64
 }
 
@@ -84,7 +84,7 @@ func (t *directoryTimes) beginOverwrite(path object.Path, base object.Fingerprin
 		defer t.mu.Unlock()
 		switch {
 		case !etag.IsZero():
-			t.overwriteByHash.Set(path.Hash(), ownOverwrite{etag: etag, replacedAt: replacedAt})
+			t.overwriteByHash.Set(path.Hash(), ownOverwrite{etag: etag, writtenAt: time.Now().Unix(), replacedAt: replacedAt})
 		case hasPrevious:
 			t.overwriteByHash.Set(path.Hash(), previous)
 		default:
@@ -103,9 +103,9 @@ func (t *directoryTimes) dateFile(path object.Path, version object.Fingerprint) 
 func (t *directoryTimes) dateFileLocked(path object.Path, version object.Fingerprint) int64 {
 	overwrite, isOwn := t.overwriteByHash.Lookup(path.Hash())
 	if isOwn && !overwrite.etag.IsZero() {
-		isOwn = overwrite.etag == version.ETag && version.LastModified <= cmp.Or(overwrite.writtenAt, version.LastModified)
+		isOwn = overwrite.etag == version.ETag && version.LastModified <= overwrite.writtenAt
 		if isOwn {
-			overwrite.writtenAt = cmp.Or(overwrite.writtenAt, version.LastModified)
+			overwrite.writtenAt = version.LastModified
 			t.overwriteByHash.Set(path.Hash(), overwrite)
 		}
 	}

@@ -44,7 +44,9 @@ func testReplacementAfterOwnOverwrite(f fixture) {
 	f.put(key, []byte("config"))
 	f.put("run/step-9/rank-0/weights", []byte("newest"))
 	isOrdered := f.getModificationTime("run/step-9").After(f.getModificationTime("run/step-10"))
-	knownissue.Check(f.T, isOrdered, "another client's replacement of a directory advances its time")
+	if !isOrdered {
+		f.Error("step-9 is older than step-10, expected another client's replacement to advance its time")
+	}
 }
 
 // The failed DELETE makes the worker send the copy to out/a as a multipart upload, which starts in a later second.
