@@ -17,5 +17,5 @@ of its time, and its package paths can be outdated. [docs/](../docs) describes t
 | Shared clusters | [usage](usage.md), [quotas-and-reserves](quotas-and-reserves.md), [web-identity](web-identity.md), [csi](csi.md) | |
 | Tools | [benchmark](benchmark.md), [store-floor](store-floor.md), [emulator](emulator.md), [sharded-emulator](sharded-emulator.md), [training-benchmark](training-benchmark.md), [real-jobs-check](real-jobs-check.md), [fault-timeline](fault-timeline.md) | |
 | Checks | [simulator](simulator.md), [history-checker](history-checker.md), [promise-tests](promise-tests.md), [promise-audit](promise-audit.md), [final-audit](final-audit.md), [coherence-audit](coherence-audit.md), [design-review](design-review.md), [documentation-review](documentation-review.md), [test-time](test-time.md), [standard-names](standard-names.md), [newcomer-trial](newcomer-trial.md), [manual-review](manual-review.md) | |
-| Measurements | [baseline](baseline.md), [whole-target](whole-target.md), [single-machine-runs](single-machine-runs.md), [where-the-time-goes](where-the-time-goes.md), [cost-of-data-safety](cost-of-data-safety.md), [many-machines](many-machines.md), [final-figures](final-figures.md) | [performance-e32fee3](performance-e32fee3.md), [performance-39ab335](performance-39ab335.md), [scaling-39ab335](scaling-39ab335.md), [final-measurements](final-measurements.md), [final-fault-runs](final-fault-runs.md), [full-size-scenarios](full-size-scenarios.md), [scale](scale.md) |
+| Measurements | [baseline](baseline.md), [whole-target](whole-target.md), [single-machine-runs](single-machine-runs.md), [where-the-time-goes](where-the-time-goes.md), [cost-of-data-safety](cost-of-data-safety.md), [many-machines](many-machines.md), [final-figures](final-figures.md), [cost-of-the-bug-fixes](cost-of-the-bug-fixes.md) | [performance-e32fee3](performance-e32fee3.md), [performance-39ab335](performance-39ab335.md), [scaling-39ab335](scaling-39ab335.md), [final-measurements](final-measurements.md), [final-fault-runs](final-fault-runs.md), [full-size-scenarios](full-size-scenarios.md), [scale](scale.md) |
 | Releases | [changes-up-to-0.1.0](changes-up-to-0.1.0.md) | |

@@ -56,3 +56,7 @@ I compared builds in short runs over S3, four at once on four cores of a busy ma
 My first suspect was the stricter guard of ranges, but the commit before it already had 104 GETs.
 The short runs do not explain the listings: their p99 was 24 to 28 ms in every build, 0.2.0 included. The syncs probably cause that too, since they raise `page_resolved`.
 I did not run the full mix without the clause, or try exempting only `*`.
+
+## Afterwards
+
+`If-Match: *` is now exempt, since it names no version that an absence could contradict. `TestOnlyANamedVersionIsContradictedByAbsence` failed without that. The full mix has not been timed again.

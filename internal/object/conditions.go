@@ -22,7 +22,7 @@ func (c ReadConditions) Check(version Fingerprint) error {
 
 // IsContradictedBy reports whether err, the result of a read under c, says that the version which the client expects is not current.
 func (c ReadConditions) IsContradictedBy(err error) bool {
-	return errors.Is(err, ErrPreconditionFailed) || (c.IfMatch != "" && errors.Is(err, ErrNotFound))
+	return errors.Is(err, ErrPreconditionFailed) || (c.IfMatch != "" && c.IfMatch != "*" && errors.Is(err, ErrNotFound))
 }
 
 // ValidateETagLists returns ErrInvalidArgument if one of lists cannot be sent to the store as the value of a header.
