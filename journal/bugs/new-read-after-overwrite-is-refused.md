@@ -12,19 +12,18 @@
 - A HEAD on a new connection leaves that record to the older connections (`tryAdmit`, `splitAt`), and a growing pool sends the ranges on those.
 - Only the endpoint knows of a listing, so the owner's record stays bound (`Owner.admit`).
 
-**Fix.**
+**Fix of the listing.** The lookup of a range carries the version and the age of the client's latest listing, 16 more bytes if there is one.
+The owner accepts only a listing of the current version that is later than its record. The cost in time was not measured.
 
-- After a HEAD of the new version on a new connection, a range on an old one belongs to the new read if the old read has already received it: its first range, or its last one if the record has only one read.
-  The two records are then merged. A first range that can be a late part of the old read is still refused.
-- The lookup of a range carries the version and the age of the client's latest listing, 16 more bytes if there is one. The owner accepts only a listing of the current version that is later than its record.
-  A record grows by 16 bytes. The cost in time was not measured.
+**Failed attempts for the pool.** After a HEAD of the new version on a new connection, a range on an old one counted as the new read's if the old read had already received it, and the two records were merged.
 
-**Failed attempt.** Accepting only the first range left 2 to 6 refusals in each round. A trace showed that pyarrow sends another HEAD between its footer and its data, and that the data range alone can use an old connection.
+- Accepting only the first range left 2 to 6 refusals in each round. A trace showed that pyarrow sends another HEAD between its footer and its data, and that the data range alone can use an old connection.
+- Accepting the last offset too (2d50be3e) gave no refusal in 240 reads. pyarrow and polars beside overwrites had no mix in 3,643 reads, and 84 refusals.
+  But [a second process then let an open read mix versions](second-process-ends-check-of-open-read.md), by either rule, so the merge was removed.
 
 **Rejected.** Releasing the old connections at any HEAD would let one process's HEAD mix another's read. Counting the served bytes does not show that a read has finished, because a footer overlaps the data.
 
-**Tests.** `TestNewReadAfterAnOverwriteIsAdmitted` failed without the fix. `TestUnfinishedReadIsNotTakenForANewOne` has the ranges that must still be refused. Both of the tester's scripts hold, the first with no refusal in 240 reads.
-pyarrow and polars beside overwrites had no mix in 3,643 reads, and 84 refusals.
+**Tests.** `TestNewReadAfterAnOverwriteIsAdmitted` failed without the fix. `TestUnfinishedReadIsNotTakenForANewOne` has the ranges that must still be refused.
 
-**What remains.** If the new read's first range on an old connection is any other, or its last after several earlier reads, it gets 412. Its requests equal those of two processes, one of which is in the middle of its read.
+**What remains.** A pool's range on an old connection gets 412. Its requests equal those of two processes, one of which is in the middle of its read.
 `TestKnownIssueNewReadAfterAnOverwriteIsRefused` shows that, and is marked as expected to fail.

@@ -184,14 +184,6 @@ func (g *Guard) tryAdmit(
 	s, key := g.table.lockSet(request)
 	defer s.mutex.Unlock()
 	key, r := s.findForConnection(key, request)
-	if key&olderConnectionsBit != 0 && r.VersionHash != versionHash {
-		latest := s.find(key&^olderConnectionsBit, request)
-		if latest.VersionHash == versionHash && latest.hasSize && r.isFollowedBy(&latest, response) {
-			// The HEAD that caused the split belongs to this read, so the old and the new connections are of one pool.
-			key, r = key&^olderConnectionsBit, latest
-			r.splitAt = 0
-		}
-	}
 	followsListing := response.Kind == Ranged && r.precedes(&request.listed)
 	if r.VersionHash != versionHash {
 		isRelisted := followsListing && request.listed.VersionHash != r.VersionHash
@@ -218,7 +210,7 @@ func (g *Guard) tryAdmit(
 		r.splitAt = 0
 	}
 	if followsListing && request.endpointID == 0 { // An Owner misses the listings of endpoints that serve no range.
-		r.recordStart()
+		r.isBound = true
 	}
 	r.recordResponse(request, response)
 	s.store(key, &r)

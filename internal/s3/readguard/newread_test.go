@@ -6,13 +6,8 @@ import "testing"
 const overwrittenAfterRead = "head, range 9 1, range 2 1, sleep 5, through 12, sleep 5, "
 
 func TestNewReadAfterAnOverwriteIsAdmitted(t *testing.T) {
-	const pooled = overwrittenAfterRead + "connection 2, head, connection 1, range 11 1, "
 	runScripts(t, false, map[string]string{
-		"a range on an old connection after a HEAD on a new one": pooled + "range 2 1, connection 2, range 3 1",
-		"the last range on an old connection":                    overwrittenAfterRead + "connection 2, head, range 11 1, connection 1, range 2 3",
-		"a moved footer after a HEAD in the previous read":       "head, range 9 1, head, range 2 1, through 12, connection 2, head, connection 1, range 11 1",
-		"the new read keeps its version":                         pooled + "through 12, range 2 1!",
-		"a range after a listing at another endpoint":            overwrittenAfterRead + "endpoint 2, list, range 11 1, range 2 1, through 12, range 3 1!",
+		"a range after a listing at another endpoint": overwrittenAfterRead + "endpoint 2, list, range 11 1, range 2 1, through 12, range 3 1!",
 	})
 }
 
@@ -29,10 +24,23 @@ func TestUnfinishedReadIsNotTakenForANewOne(t *testing.T) {
 	})
 }
 
+// Connection 1 belongs to a process that still has the previous version's footer, and connection 2 to another process.
+func TestSecondProcessKeepsTheCheckOfAnOpenRead(t *testing.T) {
+	const reopened = "head, range 9 1, range 2 1, through 10, connection 2, head, range 9 1, connection 1, "
+	runScripts(t, false, map[string]string{
+		"a longer range at the last offset":  reopened + "range 2 3!",
+		"a repetition of the last range":     reopened + "range 2 1!",
+		"a range after the footer of a pool": "head, range 9 1, through 10, connection 2, head, connection 1, range 9 1!, range 2 1!",
+	})
+}
+
 // The requests equal those of two processes, of which the first is in the middle of its read.
 func TestKnownIssueNewReadAfterAnOverwriteIsRefused(t *testing.T) {
 	runScripts(t, false, map[string]string{
-		"a middle range on an old connection": overwrittenAfterRead + "connection 2, head, range 11 1, connection 1, range 1 1!?",
-		"a range after two earlier reads":     "head, range 9 1, range 2 1, " + overwrittenAfterRead + "connection 2, head, range 11 1, connection 1, range 2 1!?",
+		"a range on an old connection after a HEAD on a new one": overwrittenAfterRead + "connection 2, head, connection 1, range 11 1!?",
+		"the last range on an old connection":                    overwrittenAfterRead + "connection 2, head, range 11 1, connection 1, range 2 3!?",
+		"a moved footer after a HEAD in the previous read":       "head, range 9 1, head, range 2 1, through 12, connection 2, head, connection 1, range 11 1!?",
+		"a middle range on an old connection":                    overwrittenAfterRead + "connection 2, head, range 11 1, connection 1, range 1 1!?",
+		"a range after two earlier reads":                        "head, range 9 1, range 2 1, " + overwrittenAfterRead + "connection 2, head, range 11 1, connection 1, range 2 1!?",
 	})
 }

@@ -73,18 +73,12 @@ type record struct {
 	splitAt readhistory.Time
 	// firstPosition is that of the first range, if hasRanges is true.
 	firstPosition uint64
-	// lastOffset is that of the latest other range since the latest HEAD or listing, or 0.
-	lastOffset int64
 	// At an Owner, endpointID is that of the latest response, and foreignServedAt the last time that it cannot know of.
 	foreignServedAt readhistory.Time
 	endpointID      uint32
 	// incompleteCount counts the bodies that are being sent or were cut short.
 	incompleteCount uint32
 	hasRanges       bool
-	// lacksFirstRange is true if the range at firstPosition has not been served since the latest HEAD or listing.
-	lacksFirstRange bool
-	// hasSeveralReads is true if that range has been served again. Two processes can then be at different ranges.
-	hasSeveralReads bool
 	// hasContent is true after any GET.
 	hasContent bool
 	// hasSize is true if the client's latest read started with a HEAD.
@@ -116,22 +110,6 @@ func (r *record) precedes(listed *listedVersion) bool {
 	return listed.Size != unknownSize && listed.ServedAt > r.ServedAt
 }
 
-// isFollowedBy reports whether response belongs to the read of latest, because the read of r has already received that range.
-func (r *record) isFollowedBy(latest *record, response *Response) bool {
-	if response.Kind != Ranged || !r.hasRanges || r.incompleteCount > 0 {
-		return false
-	}
-	if response.hashPosition() == r.firstPosition {
-		hasNewSize := r.size != latest.size && response.Range.Offset+response.Range.Length == latest.size
-		return !r.lacksFirstRange || hasNewSize
-	}
-	isSameOffset := r.lastOffset > 0 && response.Range.Offset == r.lastOffset
-	return isSameOffset && !r.hasSeveralReads && latest.hasRanges && latest.firstPosition == r.firstPosition
-}
-
-// recordStart records a HEAD or a listing.
-func (r *record) recordStart() { r.isBound, r.lacksFirstRange, r.lastOffset = true, r.hasRanges, 0 }
-
 // wouldMix reports whether response, of another version, continues a read of r that is bound or may have been outdated.
 func (r *record) wouldMix(response *Response, versionHash uint64, now readhistory.Time) bool {
 	dependsOnRecord := r.holdsPart() || (r.hasSize && r.size != response.Version.Size)
@@ -157,16 +135,11 @@ func (r *record) recordResponse(request *Request, response *Response) {
 	r.resemblesCopy = r.resemblesCopy && response.Kind == Head
 	switch {
 	case response.Kind == Head:
-		r.hasSize = true
-		r.recordStart()
+		r.hasSize, r.isBound = true, true
 	case response.Kind == Independent:
 		r.hasSize, r.isBound = r.hasSize && r.hasRanges, r.isBound && r.hasRanges
 	case !r.hasRanges:
 		r.hasRanges, r.firstPosition = true, response.hashPosition()
-	case response.hashPosition() == r.firstPosition:
-		r.lacksFirstRange, r.hasSeveralReads = false, true
-	default:
-		r.lastOffset = response.Range.Offset
 	}
 	if response.canBeCut() {
 		r.incompleteCount++
