@@ -59,4 +59,4 @@ I did not run the full mix without the clause, or try exempting only `*`.
 
 ## Afterwards
 
-`If-Match: *` is now exempt, since it names no version that an absence could contradict. `TestOnlyANamedVersionIsContradictedByAbsence` failed without that. The full mix has not been timed again.
+`If-Match: *` is now exempt, since it names no version that an absence could contradict. `TestOnlyANamedVersionIsContradictedByAbsence` failed without that. One run of the full mix over S3 then took 6.45 store requests per 1,000, with a p99 of 3.3 ms for listings and 5.6 ms for large reads, and no error or wrong answer. It ran alone, on eight shared cores.

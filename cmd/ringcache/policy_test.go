@@ -52,6 +52,7 @@ func TestQuotaReserveAndPinGrant(t *testing.T) {
 	requireContains(t, runAs("pinner", "pin", limited), "NotCached")
 	storetest.WaitUntil(t, "the pin has filled the quota and no more", func() bool {
 		usage := getUsage(limited)
+		t.Logf("the pinned prefix has %+v", usage)
 		return usage.Bytes <= 32<<20 && usage.PinnedBytes >= 20<<20
 	})
 	requireContains(t, runAs("writer", "unpin", limited), "no pin grant")

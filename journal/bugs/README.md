@@ -16,6 +16,11 @@ The checks of the fixes were each made by a model that had not written them.
 - [Check of the backoff and of restarts](check-of-backoff-and-restarts.md)
 - [Check of the fixes of the trash, the rules, `evict` and the chart](check-of-the-operator-tools.md)
 - [Check of the fixes of Python's transfers, `cp` and S3 ranges](check-of-transfers-and-ranges.md)
+- [Check of the mount's lookups, locks, opens and dropped content](check-of-mount-lookups-and-locks.md)
+- [Check of the fixes of outages, markers, the trash and the upgrade](check-of-outages-markers-and-upgrade.md)
+- [Check of the safe layouts, failed renames and the mount's own overwrites](check-of-safe-layouts-and-own-overwrites.md)
+- [Check of the read guard's new reads, failed commits, ACLs and the mount's exemptions](check-of-read-guard-and-mount-exemptions.md)
+- [A second process lets an open read mix two versions](second-process-ends-check-of-open-read.md)
 
 The bugs, in the order of their entries:
 
@@ -176,6 +181,17 @@ The bugs, in the order of their entries:
 - [`OVERWRITE` in DuckDB keeps the old files if the URL ends in a slash](duckdb-overwrite-with-slash-keeps-old-files.md)
 - [A failed commit replaces some parts of a published table](failed-commit-mixes-table.md)
 - [A read that starts after an overwrite gets 412](new-read-after-overwrite-is-refused.md)
+- [A client still misses its live endpoint](client-misses-its-live-endpoint.md)
+- [A returned marker publishes nothing if it is deleted before the owner's lookup](deleted-marker-publishes-nothing.md)
+- [DeleteObjects waits in turn while the store answers SlowDown (open)](throttled-bulk-delete-waits-in-turn.md)
+- [The kill of a second writer dropped an immutable file that the first had closed](mount-kill-dropped-closed-immutable-file.md)
+- [The check of each lock stopped a SQLite database in WAL mode](mount-lock-check-stopped-wal-database.md)
+- [`/dev/fd/N` gave `ESTALE` after its own mount's `mv` or `rm`](mount-renamed-file-could-not-be-reopened.md)
+- [A mount cannot enter some directories from the start of a store outage](mount-cached-file-unreachable-in-outage.md)
+- [A failed rename takes its own multipart copy for another client's write](failed-rename-keeps-multipart-copy.md)
+- [Another client's new checkpoint counts as the mount's own overwrite](replaced-checkpoint-counts-as-own-overwrite.md)
+- [A late close makes an old checkpoint the newest](late-close-makes-old-checkpoint-newest.md)
+- [A reader on another mount makes SQLite lose a commit](mount-reader-splits-wal-index.md)
 
 ## Checks of release 0.2.0
 
