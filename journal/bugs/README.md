@@ -192,6 +192,7 @@ The bugs, in the order of their entries:
 - [Another client's new checkpoint counts as the mount's own overwrite](replaced-checkpoint-counts-as-own-overwrite.md)
 - [A late close makes an old checkpoint the newest](late-close-makes-old-checkpoint-newest.md)
 - [A reader on another mount makes SQLite lose a commit](mount-reader-splits-wal-index.md)
+- [The test of a pin under a quota timed out once (open)](quota-test-timed-out-once.md)
 
 ## Checks of release 0.2.0
 
