@@ -82,3 +82,11 @@ func TestRefreshLeavesTimeForRenewalsAtAnySize(t *testing.T) {
 		}
 	}
 }
+
+func TestPartitionsKeepTheirSizeInALargeRing(t *testing.T) {
+	for memberCount := 64; memberCount <= 320; memberCount += 2 {
+		if pageCount := GetViewPages(memberCount); 2*pageCount != memberCount {
+			t.Errorf("a full view of %d members has %d pages, expected half a page for each", memberCount, pageCount)
+		}
+	}
+}

@@ -34,8 +34,11 @@ const (
 
 // Sizes.
 const (
-	// MaxViewPages is the size of a full view. Every sharer handles every view, so it doubles in the largest rings.
+	// MaxViewPages is the size of a full view in a ring of up to 64.
 	MaxViewPages = 32
+	// Every owner takes a revocation and a fetch for every view, so in a larger ring a full view has a page for each
+	// membersPerViewPage, which keeps the size of a partition. maxLargeViewPages bounds that, so that views spread evenly.
+	membersPerViewPage, maxLargeViewPages = 2, 160
 	// ViewPagesPerWorker makes views smaller in a small ring, because hits wait while an owner installs its partition.
 	ViewPagesPerWorker = 7
 	// MaxMergeFactor is how much larger than a full view a merged one may be.
@@ -174,5 +177,5 @@ func (t Timing) GetRefreshLead(pageLatency, queueDelay, pollInterval time.Durati
 
 // GetViewPages returns the size of a full view.
 func GetViewPages(memberCount int) int {
-	return min(memberCount*ViewPagesPerWorker, max(MaxViewPages, min(memberCount/5, 2*MaxViewPages)))
+	return min(memberCount*ViewPagesPerWorker, max(MaxViewPages, min(memberCount/membersPerViewPage, maxLargeViewPages)))
 }

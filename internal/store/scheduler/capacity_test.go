@@ -183,12 +183,31 @@ func TestViewServerInLargeRingListsInOneBurst(t *testing.T) {
 	m.limitRate(AssumedPrefixLimit, 1, object.Path.TopPrefix)
 	load := m.newLoad("b/p/")
 	load.kind = KindList
-	for range listBurst {
+	for range minListBurst {
 		load.submit(m.workers[0], func() {})
 	}
 	m.runFor(700 * time.Millisecond)
-	if len(load.latencies) != listBurst {
-		t.Errorf("%d pages arrived in 700 ms, expected %d", len(load.latencies), listBurst)
+	if len(load.latencies) != minListBurst {
+		t.Errorf("%d pages arrived in 700 ms, expected %d", len(load.latencies), minListBurst)
+	}
+}
+
+// The store's latency is short, so that only the worker's rate of 12 requests a second can delay a page.
+func TestMergedViewOfALargeRingIsListedInOneBurstInEachPeriod(t *testing.T) {
+	const pageCount = 225
+	m := newModel(300)
+	m.latency = 2 * time.Millisecond
+	m.limitRate(AssumedPrefixLimit, 1, object.Path.TopPrefix)
+	for period := range 10 {
+		load := m.newLoad("b/p/")
+		load.kind = KindList
+		for range pageCount {
+			load.submit(m.workers[0], func() {})
+		}
+		if m.runFor(500 * time.Millisecond); len(load.latencies) != pageCount {
+			t.Errorf("in period %d, %d pages arrived in 500 ms, expected %d", period, len(load.latencies), pageCount)
+		}
+		m.runFor(24 * time.Second)
 	}
 }
 

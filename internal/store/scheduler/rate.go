@@ -22,7 +22,7 @@ type rateController struct {
 }
 
 func newRateController(now float64) rateController {
-	return rateController{updatedAt: now, tokens: math.Inf(1), listTokens: listBurst}
+	return rateController{updatedAt: now, tokens: math.Inf(1), listTokens: maxListBurst}
 }
 
 // getRate returns the permitted rate, and whether it still follows from a 503.
@@ -63,13 +63,14 @@ func (c *rateController) advance(now, share float64) {
 		burst = 2 + rate/100
 	}
 	c.tokens = min(c.tokens+elapsed*rate, burst)
-	c.listTokens = min(c.listTokens+elapsed*min(rate, share)/2, listBurst)
+	listBurst := min(max(AssumedPrefixLimit/share, minListBurst), maxListBurst)
+	c.listTokens = min(c.listTokens+elapsed*min(rate, share)*listBurst/maxListBurst, listBurst)
 }
 
 // takeListToken takes one of the LISTs' own tokens, if there is one. In a small ring the worker's share is larger
 // than that burst, and is used alone.
 func (c *rateController) takeListToken() bool {
-	if c.listTokens < 1 || c.share > listBurst {
+	if c.listTokens < 1 || c.share > minListBurst {
 		return false
 	}
 	c.listTokens--

@@ -53,10 +53,11 @@ const (
 	// fastWindow and slowWindow are the time constants of the two averages of the sending rate.
 	fastWindow, slowWindow = 0.25, 1.2
 	// A view server lists whole sections at once, which in a large ring is many seconds of its share. So LISTs have
-	// listBurst tokens of their own, and a throttled one removes listDecreaseFraction of those that are left.
-	listBurst            = 128
-	listDecreaseFraction = 0.2
-	minBurst             = 4
+	// tokens of their own, and a throttled one removes listDecreaseFraction of those that are left. Sections grow with the
+	// ring, so there is a token for each member, from minListBurst to maxListBurst.
+	minListBurst, maxListBurst = 128, 256
+	listDecreaseFraction       = 0.2
+	minBurst                   = 4
 	// The rates of up to maxSeparatePrefixes prefixes converge on a shared limit by themselves. If more are throttled
 	// below their rates within sharingWindow, their bucket gets a shared rate.
 	maxSeparatePrefixes = 3
