@@ -48,12 +48,17 @@ func newScenarioCommand(scenario *bench.Scenario) *cobra.Command {
 	flags.StringVar(&options.RunID, "run-id", "", "`name` in the datasets' prefixes (default: a new one)")
 	resultPath := flags.String("result-file", "",
 		"`file` for bench merge; adds the ramp, and the workers' CPU and ring epoch by second")
+	var seriesPath string
+	var rateStepTexts []string
 	if scenario.IsShardable {
 		flags.IntVar(&options.ShardIndex, "shard-index", 0, "index of this generator process, from 0")
 		flags.IntVar(&options.ShardCount, "shard-count", 1,
 			"number of generator processes, which share --files, --rate and --clients")
 		flags.TimeVar(&options.StartAt, "start-at", time.Time{}, []string{time.RFC3339},
 			"RFC 3339 `time` at which the ramp starts, after every warm-up")
+		flags.StringVar(&seriesPath, "series-file", "", "`file` that gets a line of JSON as each second after --start-at ends")
+		flags.Var(config.NewStringList(&rateStepTexts), "rate-steps",
+			"`list` of DURATION:FRACTION; from that long after --start-at, only that fraction of --rate is offered")
 	}
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		environment.NativeEndpoints, environment.Region = connection.endpoints, cmp.Or(os.Getenv("AWS_REGION"),
@@ -78,6 +83,17 @@ func newScenarioCommand(scenario *bench.Scenario) *cobra.Command {
 			return fmt.Errorf("--result-file: %w", err)
 		}
 		options.HasTimeline = *resultPath != ""
+		if options.RateSteps, err = bench.ParseRateSteps(rateStepTexts); err != nil {
+			return err
+		}
+		if seriesPath != "" {
+			file, err := os.Create(seriesPath)
+			if err != nil {
+				return fmt.Errorf("--series-file: %w", err)
+			}
+			defer file.Close()
+			options.SeriesOutput = file
+		}
 		defer holdBallast()()
 		var printErr error
 		err = bench.Run(command.Context(), scenario, environment, options, func(report *meter.Report) {

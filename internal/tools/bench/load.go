@@ -25,6 +25,7 @@ type load struct {
 	run      *run
 	callers  []*caller
 	workload workload
+	rates    rateSchedule
 	sequence atomic.Int64
 }
 
@@ -66,7 +67,7 @@ func (l *load) runFor(ctx context.Context, rate float64, duration time.Duration)
 		group.Go(func() {
 			defer close(schedule)
 			arrivals := newDraw(l.run.shardSeed+uint64(index), firstSequence)
-			unsent.Add(scheduleArrivals(ctx, schedule, arrivals, rate/float64(len(schedules)), startAt, getEnd(startAt)))
+			unsent.Add(l.scheduleArrivals(ctx, schedule, arrivals, rate/float64(len(schedules)), startAt, getEnd(startAt)))
 		})
 	}
 	group.Wait()
@@ -75,7 +76,7 @@ func (l *load) runFor(ctx context.Context, rate float64, duration time.Duration)
 
 // scheduleArrivals sends the times of a Poisson process, each when it is due. While every caller is busy it falls
 // behind and keeps the times, so that the wait counts as latency. It stops a second after endAt.
-func scheduleArrivals(
+func (l *load) scheduleArrivals(
 	ctx context.Context, schedule chan<- time.Duration, arrivals draw, rate float64, startAt, endAt time.Duration,
 ) (unsentCount int64) {
 	for next := float64(startAt); ctx.Err() == nil; {
@@ -85,6 +86,9 @@ func scheduleArrivals(
 			break
 		}
 		dueAt := time.Duration(next)
+		if !l.rates.isOffered(dueAt, &arrivals) {
+			continue
+		}
 		if now := getElapsed(); now < dueAt {
 			// The last caller is queued on this thread, and would wait for another one to wake while this one sleeps.
 			runtime.Gosched()

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"time"
@@ -63,6 +64,8 @@ type Options struct {
 
 	// Rate is the operations per second of all shards, or 0 for a closed loop. WriteRate is in addition.
 	Rate, WriteRate float64
+	// RateSteps lower Rate during a steady load, so that another population of clients can take it over.
+	RateSteps []RateStep
 	// Clients is the number of concurrent callers in all shards. Each has its own S3 connection, and
 	// CallersPerConnection of them share a native client.
 	Clients, CallersPerConnection int
@@ -82,6 +85,8 @@ type Options struct {
 	StartAt time.Time
 	// HasTimeline adds a report of the ramp, and the workers' CPU time and ring epoch to every second.
 	HasTimeline bool
+	// SeriesOutput, if it is not nil, receives a meter.SeriesLog from StartAt on.
+	SeriesOutput io.Writer
 }
 
 func (o *Options) validate() error {
@@ -103,6 +108,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("--rate is %v and --write-rate is %v, expected 0 to %v for each", o.Rate, o.WriteRate, maxRate)
 	case o.SearchStep != 0 && (o.Rate == 0 || o.SearchStep < 0):
 		return fmt.Errorf("--search-step is %v and --rate is %v, expected both above 0: the search starts at that rate", o.SearchStep, o.Rate)
+	case (o.SeriesOutput != nil || len(o.RateSteps) > 0) && (o.StartAt.IsZero() || o.Rate == 0):
+		return errors.New("--series-file and --rate-steps need --start-at and a --rate above 0")
 	case o.PrefixCount < 0 || o.PrefixCount > dataset.MaxCount:
 		return fmt.Errorf("--prefixes is %d, expected 0 to %d", o.PrefixCount, dataset.MaxCount)
 	case o.Duration <= 0 || o.Ramp < 0:

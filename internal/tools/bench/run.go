@@ -45,6 +45,8 @@ type run struct {
 	storeURL    *url.URL
 	closers     []func()
 
+	// seriesLog is nil without Options.SeriesOutput.
+	seriesLog *meter.SeriesLog
 	// recorder is nil outside a measured interval.
 	recorder atomic.Pointer[meter.Recorder]
 	failures struct {
@@ -98,6 +100,7 @@ func Run(ctx context.Context, scenario *Scenario, environment Environment, optio
 	}
 	r.firstEpoch = r.getRingEpoch(ctx)
 	defer r.closeSessions()
+	defer r.startSeriesLog(ctx)()
 	if err := errors.Join(scenario.run(ctx, r), ctx.Err()); err != nil {
 		return err
 	}
@@ -105,6 +108,19 @@ func Run(ctx context.Context, scenario *Scenario, environment Environment, optio
 		return fmt.Errorf("%w (%d in all)", target.ErrWrongAnswer, count)
 	}
 	return nil
+}
+
+// startSeriesLog writes to SeriesOutput, if there is one, until the returned function is called.
+func (r *run) startSeriesLog(ctx context.Context) (stop func()) {
+	if r.SeriesOutput == nil {
+		return func() {}
+	}
+	r.seriesLog = meter.NewSeriesLog()
+	return startTask(ctx, func(ctx context.Context) {
+		if err := r.seriesLog.WriteLines(ctx, r.SeriesOutput, r.StartAt); err != nil {
+			slog.Error("cannot write to --series-file", "error", err)
+		}
+	})
 }
 
 // NewRunID returns a value for Options.RunID that no earlier run has used.
@@ -210,6 +226,9 @@ func (r *run) record(c *caller, outcome *meter.Outcome, latency time.Duration) {
 	recorder := r.recorder.Load()
 	if recorder != nil && outcome.Operation != meter.Unrecorded {
 		recorder.Record(c.index, outcome, latency)
+	}
+	if r.seriesLog != nil && outcome.Operation != meter.Unrecorded {
+		r.seriesLog.Record(c.index, outcome, latency, errors.Is(outcome.Err, target.ErrWrongAnswer))
 	}
 	if outcome.Err == nil {
 		return

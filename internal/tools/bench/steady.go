@@ -140,6 +140,7 @@ func (r *run) startLoad(ctx context.Context, operation workload, streams []write
 	if l, err = r.newLoad(ctx, operation); err != nil {
 		return nil, nil, err
 	}
+	l.rates = rateSchedule{r.RateSteps, getElapsed() + r.getTimeUntil(0)}
 	if stop, err = r.startWrites(ctx, streams); err != nil {
 		return nil, nil, err
 	}
