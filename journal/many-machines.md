@@ -218,3 +218,15 @@ None of these causes has been fixed, so the run was not repeated.
 The first two had no error or wrong answer, and the third left no report. The first row includes the read-ahead and the fastest clients' lead, so a whole directory would cost less. Five workers left for slowness during it.
 **The goal of 1.2 is missed.** The clients drift apart: by 460 pages after 30 s on 300 workers, and by 100 to 350 pages on one machine, which takes them up to a view's life or more. The second run had 1,051 refreshes for 2,265 sections read ahead.
 The [delays that kept clients together](stampede-lists.md) gave 1.1 to 1.2, and were removed with the design that had them.
+
+## Scripts for the full size
+
+Each earlier run had scripts written for it alone, and lost something to them: a load that began before the ring served, reports that never came, a `verify` that did not finish.
+`scripts/scale` is [in the project](../docs/development/benchmarks.md#the-full-size) now.
+
+### The questions for a small cluster
+
+A rehearsal on one machine has no tunnel, no host names, no partition, and one `/proc/stat` for all roles. So these need machines, though only a twelfth of the full size, each with its full load:
+
+1. Does the whole sequence run there, and does the table build from the collected files, within the limit on their size?
+2. What does a separate client cost a generator's and a worker's machine in packets, memory and CPU time? 5,100 clients of 24 workers give each machine as many connections as 5,100 of 300.
