@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/system/rawsocket"
 )
 
 const (
@@ -42,7 +43,7 @@ type connection struct {
 	isRetired   atomic.Bool
 
 	mutex  sync.Mutex
-	stream net.Conn // nil while connecting
+	stream rawsocket.Stream // nil while connecting
 	err    error
 	calls  map[uint32]*Call
 	nextID uint32
@@ -92,7 +93,7 @@ func newConnection(
 func (c *connection) run(stream net.Conn) {
 	defer getSocket(stream).Close()
 	c.mutex.Lock()
-	c.stream, c.lastReadTick, c.hasTimedOut = stream, c.tick, false
+	c.stream, c.lastReadTick, c.hasTimedOut = rawsocket.NewStream(stream), c.tick, false
 	c.mutex.Unlock()
 	go func() { c.fail(c.readResponses()) }()
 	for c.ctx.Err() == nil {
@@ -126,7 +127,7 @@ func (c *connection) failLocked(cause error) {
 	c.cancel()
 	c.watchdog.Stop()
 	if c.stream != nil {
-		getSocket(c.stream).Close()
+		c.stream.Close()
 	}
 	for _, call := range c.calls {
 		call.complete(c.err)

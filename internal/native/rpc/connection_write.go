@@ -1,7 +1,5 @@
 package rpc
 
-import "github.com/loxbridge/ringcache/internal/system/rawsocket"
-
 // outbox is the write side of a connection. connection.mutex guards it.
 //
 // A system call costs both sides several times what a hit does, so concurrent calls are paced: a write ends in a ping,
@@ -14,6 +12,8 @@ type outbox struct {
 	// isWriting gives one goroutine the write side of the stream. It is true while connecting.
 	isWriting               bool
 	canPace, isAwaitingPong bool
+	// isIncomplete means that the stream needs a write after tryWriteLocked, even if nothing is queued.
+	isIncomplete bool
 }
 
 // sendAndUnlock queues a frame and releases mutex.
@@ -32,10 +32,11 @@ func (c *connection) queueFrameWithHead(frame header, head string, payload []byt
 	c.frameCount++
 }
 
-// tryWriteLocked writes as much of the queue as a plain socket takes without blocking, unless a write is in progress.
+// tryWriteLocked writes as much of the queue as the stream takes without blocking, unless a write is in progress.
 func (c *connection) tryWriteLocked() {
-	if socket, isPlain := c.stream.(*rawsocket.Conn); isPlain && !c.isWriting {
-		c.queued = c.queued[:copy(c.queued, c.queued[socket.TryWrite(nil, c.queued):])]
+	if !c.isWriting {
+		count, isComplete := c.stream.TryWrite(nil, c.queued)
+		c.queued, c.isIncomplete = c.queued[:copy(c.queued, c.queued[count:])], !isComplete
 	}
 }
 
@@ -47,7 +48,9 @@ func (c *connection) endPacingWait() {
 	c.flushAndUnlock(false)
 }
 
-func (o *outbox) hasSendableFrames() bool { return len(o.queued) > 0 && !o.isAwaitingPong }
+func (o *outbox) hasSendableFrames() bool {
+	return (len(o.queued) > 0 || o.isIncomplete) && !o.isAwaitingPong
+}
 
 // flushAndUnlock starts a write if none is in progress. A caller that is alone writes itself, which saves a goroutine
 // switch. Others wake the writer goroutine, which batches them.
@@ -67,13 +70,14 @@ func (c *connection) flushAndUnlock(isAlone bool) {
 // otherwise it clears isWriting.
 func (c *connection) writeQueued() (hasMore bool) {
 	c.mutex.Lock()
-	frames := c.queued
+	frames, mustWrite := c.queued, len(c.queued) > 0 || c.isIncomplete
+	c.isIncomplete = false
 	if c.canPace && len(frames) > 0 && len(c.calls) > 1 {
 		frames, c.isAwaitingPong = header{frameType: framePing}.append(frames), true
 	}
 	c.queued, c.spare, c.lastFrameCount, c.frameCount = c.spare[:0], nil, c.frameCount, 0
 	c.mutex.Unlock()
-	if len(frames) > 0 {
+	if mustWrite {
 		if _, err := c.stream.Write(frames); err != nil {
 			c.fail(err)
 		}

@@ -14,7 +14,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"net"
 
 	"github.com/loxbridge/ringcache/internal/system/rawsocket"
 )
@@ -125,11 +124,10 @@ func (r *frameReader) take(size int) ([]byte, error) {
 
 // readBatches is the fast path of a read loop. It calls processBuffered after each read, for as long as that returns
 // true and leaves the buffer empty. The caller then reads one frame by the methods that block.
-func (r *frameReader) readBatches(stream net.Conn, processBuffered func() bool) error {
-	socket, isPlain := stream.(*rawsocket.Conn)
+func (r *frameReader) readBatches(stream rawsocket.Stream, processBuffered func() bool) error {
 	r.processBuffered = processBuffered
-	if r.Consume(0) && isPlain {
-		return socket.ReadWhile(r)
+	if r.Consume(0) {
+		return stream.ReadWhile(r)
 	}
 	return nil
 }

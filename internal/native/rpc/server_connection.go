@@ -34,10 +34,11 @@ const (
 // blocks the loop and is no longer read from. The server's poller runs that loop while it needs no wait.
 type serverConnection struct {
 	server *Server
-	// stream is socket, or TLS over it.
-	socket *rawsocket.Conn
-	stream net.Conn
-	slot   connectionSlot
+	// stream is socket, or TLS over it. After the handshake, all input and output go through session.
+	socket  *rawsocket.Conn
+	stream  net.Conn
+	session rawsocket.Stream
+	slot    connectionSlot
 
 	// The read loop owns these fields.
 	reader  frameReader
@@ -88,7 +89,6 @@ func newServerConnection(server *Server, socket *rawsocket.Conn) *serverConnecti
 		server:  server,
 		socket:  socket,
 		stream:  stream,
-		reader:  frameReader{source: stream, maxBufferSize: serverReadBufferSize},
 		cancels: map[uint32]context.CancelFunc{},
 	}
 }
@@ -129,6 +129,8 @@ func (c *serverConnection) serve() (err error) {
 		}
 		return err
 	}
+	c.session = rawsocket.NewStream(c.stream)
+	c.reader = frameReader{source: c.session, maxBufferSize: serverReadBufferSize}
 	c.markIdentified()
 	_ = c.stream.SetDeadline(time.Time{})
 	defer c.watchExpiry()()
@@ -137,7 +139,7 @@ func (c *serverConnection) serve() (err error) {
 		c.request.Usage = c.server.config.Usage.NewTally(host, c.request.Caller.ID)
 	}
 	for serveBuffered := c.serveBufferedRequests; err == nil; {
-		if err = c.reader.readBatches(c.stream, serveBuffered); err == nil {
+		if err = c.reader.readBatches(c.session, serveBuffered); err == nil {
 			err = c.serveFrame()
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/system/rawsocket"
 )
 
 // appendFrame appends the header, head and, if it is small, data. It returns the data that it did not append.
@@ -127,15 +126,16 @@ func (c *serverConnection) writeLocked(frames, data []byte) {
 	size, canHandOff := len(frames)+len(data), c.server.recordWrite(len(data) > 0)
 	// Only a write that blocks needs the sweeper. With many clients, each hit would add its connection there.
 	isBrief := len(data) == 0 || (size <= batchFlushSize && c.socket.IsPolled())
-	if isBrief && c.server.config.TLS == nil {
-		count := c.socket.TryWrite(frames, data)
+	count, isComplete := 0, false
+	if isBrief {
+		count, isComplete = c.session.TryWrite(frames, data)
 		frames, data = frames[min(count, len(frames)):], data[max(count-len(frames), 0):]
 	}
 	var err error
-	if len(frames)+len(data) > 0 {
+	if !isComplete {
 		c.socket.LeavePoller()
 		c.server.sweeper.add(c)
-		err = rawsocket.WriteMessage(c.stream, frames, data, canHandOff)
+		_, err = c.session.WritePair(frames, data, canHandOff)
 	}
 	c.writeSequence.Add(1)
 	c.sentBytes.Add(int64(size))

@@ -6,7 +6,6 @@ import (
 	"io"
 
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/system/rawsocket"
 )
 
 const copyBufferSize = 256 << 10
@@ -122,7 +121,7 @@ func (w *chunkWriter) Write(data []byte) (count int, err error) {
 		err = errAnswered
 		if len(w.call.done) == 0 {
 			frame := header{frameType: frameChunk, callID: w.call.id, dataSize: uint32(len(chunk))}
-			err = rawsocket.WriteMessage(w.connection.stream, frame.append(nil), chunk, false)
+			_, err = w.connection.stream.WritePair(frame.append(nil), chunk, false)
 		}
 		if err != nil {
 			w.hasFailed = true

@@ -28,6 +28,8 @@ type Conn struct {
 	isClosed   atomic.Bool
 	zeroCopy   zerocopy.Writer
 	waiter     waiter
+	// session is not nil once NewStream has given the connection to one.
+	session *Session
 }
 
 // transfer holds the arguments and results of a callback of syscall.RawConn, so that calling it allocates no closure.
@@ -61,10 +63,13 @@ func (c *Conn) GetRaw() syscall.RawConn { return c.raw }
 
 func (t *transfer) sendRest(descriptor uintptr) bool {
 	for count := 0; t.count < len(t.head)+len(t.buffer); t.count += count {
-		if t.count < len(t.head) {
-			count, t.errno = sendPair(int(descriptor), t.head[t.count:], t.buffer, t.canHandOff)
-		} else {
+		switch {
+		case t.count >= len(t.head):
 			count, t.errno = Send(int(descriptor), t.buffer[t.count-len(t.head):])
+		case len(t.buffer) == 0:
+			count, t.errno = Send(int(descriptor), t.head[t.count:])
+		default:
+			count, t.errno = sendPair(int(descriptor), t.head[t.count:], t.buffer, t.canHandOff)
 		}
 		if t.errno != 0 {
 			return t.errno != syscall.EAGAIN
@@ -83,6 +88,9 @@ func (t *transfer) finish(operation string, err error) (int, error) {
 }
 
 func (c *Conn) Read(buffer []byte) (int, error) {
+	if c.session != nil && c.session.isReceiving {
+		return c.session.readRecords(buffer)
+	}
 	c.read.buffer = buffer
 	count, err := c.read.finish("read", c.raw.Read(c.read.callback))
 	if count == 0 && err == nil && len(buffer) > 0 {
@@ -103,15 +111,20 @@ func PollHangup(descriptor uintptr) bool {
 	return readyCount > 0
 }
 
-func (c *Conn) Write(buffer []byte) (int, error) { return c.WritePair(nil, buffer, false) }
+func (c *Conn) Write(buffer []byte) (int, error) {
+	if c.session != nil {
+		return c.session.queueRecords(buffer)
+	}
+	return c.WritePair(nil, buffer, false)
+}
 
-// TryWrite writes as much of head and then buffer as the socket takes at once. The next Write reports any error.
-func (c *Conn) TryWrite(head, buffer []byte) (count int) {
+// TryWrite implements Stream.
+func (c *Conn) TryWrite(head, buffer []byte) (count int, isComplete bool) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	c.write.head, c.write.buffer, c.write.canHandOff = head, buffer, false
 	count, _ = c.write.finish("write", c.raw.Write(c.sendOnce))
-	return count
+	return count, count == len(head)+len(buffer)
 }
 
 // WritePair writes head and then buffer, without copying them together. If canHandOff is true, it makes an ordinary
@@ -122,6 +135,11 @@ func (c *Conn) WritePair(head, buffer []byte, canHandOff bool) (int, error) {
 	if count, isHandled, err := c.zeroCopy.TryWrite(head, buffer, canHandOff); isHandled {
 		return count, err
 	}
+	return c.writeCopy(head, buffer, canHandOff)
+}
+
+// writeCopy requires writeMutex, or that of the session.
+func (c *Conn) writeCopy(head, buffer []byte, canHandOff bool) (int, error) {
 	c.write.head, c.write.buffer, c.write.canHandOff = head, buffer, canHandOff
 	return c.write.finish("write", c.raw.Write(c.write.callback))
 }
@@ -154,13 +172,23 @@ func (c *Conn) ReadWhile(consumer Consumer) error {
 	}
 }
 
+// receive reads without waiting. isDrained means that further input will cause an event. At the end of the input, count and
+// errno are 0.
+func (c *Conn) receive(descriptor int, space []byte) (count int, isDrained bool, errno syscall.Errno) {
+	if c.session != nil {
+		return c.session.receive(descriptor, space)
+	}
+	count, errno = Receive(descriptor, space)
+	return count, count < len(space), errno
+}
+
 // readUntilIdle is ReadWhile on the caller's goroutine. It returns true instead of waiting, if the poller can do that.
 func (c *Conn) readUntilIdle(consumer Consumer) (isIdle bool, err error) {
 	var errno syscall.Errno
 	err = c.raw.Read(func(descriptor uintptr) bool {
 		for !c.isClosed.Load() {
-			space, count := consumer.GetSpace(), 0
-			count, errno = Receive(int(descriptor), space)
+			count, isDrained := 0, false
+			count, isDrained, errno = c.receive(int(descriptor), consumer.GetSpace())
 			if count > 0 {
 				c.waiter.isSlow.Store(false)
 				if !consumer.Consume(count) {
@@ -169,7 +197,7 @@ func (c *Conn) readUntilIdle(consumer Consumer) (isIdle bool, err error) {
 			} else if errno != syscall.EAGAIN {
 				break
 			}
-			if count < len(space) {
+			if isDrained {
 				isIdle = c.waiter.canWait()
 				return isIdle
 			}

@@ -49,6 +49,7 @@ type event struct {
 // waiter is the part of a Conn that it shares with its poller.
 type waiter struct {
 	poller *Poller
+	socket *Conn
 	// released has an element once the connection's goroutine is to continue.
 	released chan struct{}
 	// isPolled is true while the goroutine that polls is in the consumer. Whoever clears it goes on polling.
@@ -158,13 +159,12 @@ func (p *Poller) handleEvent(ready event) (isPolling bool) {
 
 // readOnce reports whether the consumer has taken all input.
 func (w *waiter) readOnce(descriptor int) (isDrained bool) {
-	space := w.consumer.GetSpace()
-	count, errno := Receive(descriptor, space)
+	count, isDrained, errno := w.socket.receive(descriptor, w.consumer.GetSpace())
 	if count == 0 {
 		return errno == syscall.EAGAIN
 	}
 	w.hasDeclined = !w.consumer.Consume(count)
-	return !w.hasDeclined && count < len(space)
+	return !w.hasDeclined && isDrained
 }
 
 // release requires w.mutex.
@@ -208,7 +208,7 @@ func (w *waiter) wait(descriptor int, consumer Consumer) (hasDeclined bool) {
 // UsePoller lets poller run the consumer of ReadWhile, which must then call LeavePoller before it blocks or takes long.
 // It precedes every other use of c.
 func (c *Conn) UsePoller(poller *Poller) {
-	c.waiter.poller, c.waiter.released = poller, make(chan struct{}, 1)
+	c.waiter.poller, c.waiter.socket, c.waiter.released = poller, c, make(chan struct{}, 1)
 }
 
 // IsPolled reports whether the poller is in the consumer of c.
