@@ -35,6 +35,7 @@ type viewServer struct {
 	// evictionStart is the sequence at which the next eviction starts.
 	evictionStart   uint64
 	refreshSchedule policy.RefreshSchedule
+	leveling        refreshLeveling
 	refreshLog      refreshLog
 	// slowRoundCount is the first rounds of views that have run for long, which shows that a worker is overloaded.
 	slowRoundCount int

@@ -29,7 +29,6 @@ type viewUsage struct {
 	countedSince clock.Time
 	// refreshAt is when the next refresh is due, and retryAt is the earliest one after a failure.
 	refreshAt, retryAt clock.Time
-	spread             policy.RefreshSpread
 	// takenCount is the entries that other views have taken since the last refresh.
 	takenCount int
 	// markerRequestCount is the requests for unconfirmed markers since the last confirmAhead.
@@ -115,12 +114,8 @@ func (vs *viewServer) scheduleRefresh(v *view) {
 	if v.isRefreshed {
 		vs.logRefresh(v)
 	}
-	// A refresh can only move to an earlier time, so spreading the views of a cold start takes most of their first period.
-	decisionLead := vs.timing.Staleness / 2
-	if !v.isRefreshed && v.IsPrefetched && vs.heldPageCount >= policy.MinSpreadPageCount {
-		v.spread, decisionLead = vs.refreshSchedule.NewSpread(), decisionLead+vs.timing.Staleness/4
-	}
-	vs.network.AfterFunc(expiresAt.Sub(vs.network.Now())-decisionLead, func() {
+	isQueued := vs.queueForLeveling(v)
+	vs.network.AfterFunc(expiresAt.Sub(vs.network.Now())-vs.timing.Staleness/2, func() {
 		if v.expiresAt != expiresAt {
 			return
 		}
@@ -131,12 +126,9 @@ func (vs *viewServer) scheduleRefresh(v *view) {
 			lead = max(lead, vs.timing.GetBusyRefreshLead())
 		}
 		v.refreshAt = expiresAt.Add(-lead)
-		if v.missRate.JustifiesList(vs.getRefreshCost(v), vs.timing.Staleness, now) && v.pageCount > 1 {
-			earliestAt := now.Add(vs.timing.MaxWait)
-			if spreadAt := v.spread.AdvanceRefresh(earliestAt, v.refreshAt, vs.timing.Staleness-lead); spreadAt < v.refreshAt {
-				earliestAt, v.refreshAt = spreadAt, spreadAt // A further move would make the distribution uneven.
-			}
-			v.refreshAt = vs.refreshSchedule.Reserve(v.pageCount, vs.heldPageCount, earliestAt, v.refreshAt)
+		isLeveled := isQueued && vs.leveling.isRunning
+		if !isLeveled && v.pageCount > 1 && v.missRate.JustifiesList(vs.getRefreshCost(v), vs.timing.Staleness, now) {
+			v.refreshAt = vs.refreshSchedule.Reserve(v.pageCount, vs.heldPageCount, now.Add(vs.timing.MaxWait), v.refreshAt)
 		}
 		if v.getPolicy().IsSpeculative && !v.isRetired && v.missRate.PredictMisses(now) > 0 {
 			vs.reportView(v, &ViewReport{RefreshDelay: max(v.refreshAt.Sub(now), 1)})

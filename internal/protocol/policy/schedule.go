@@ -18,39 +18,11 @@ func (t Timing) GetBusyRefreshLead() time.Duration { return t.Staleness * 3 / 16
 type RefreshSchedule struct {
 	slotLength time.Duration
 	pageCounts map[clock.Time]int // by slot number
-	// phase is the latest of the evenly distributed fractions that NewSpread has given out.
-	phase uint16
 }
 
 // NewRefreshSchedule returns an empty schedule.
 func NewRefreshSchedule(timing Timing) RefreshSchedule {
 	return RefreshSchedule{slotLength: timing.Staleness / refreshSlotCount, pageCounts: map[clock.Time]int{}}
-}
-
-// MinSpreadPageCount is the pages of a view server from which a burst of first refreshes would delay its other work.
-const MinSpreadPageCount = 8 * MaxViewPages
-
-// RefreshSpread moves the refreshes of one view earlier by a fraction of a period in all. Reserve alone moves a refresh only to
-// the nearest free slot, so the burst of a cold start would last for many periods. The zero value moves nothing.
-type RefreshSpread struct {
-	// phase is that fraction, in units of 2^-16. It has been applied to appliedDuration of the period.
-	phase           uint16
-	appliedDuration time.Duration
-}
-
-// NewSpread returns the spread of a new view. The fractions of any number of consecutive results are evenly distributed.
-func (s *RefreshSchedule) NewSpread() RefreshSpread {
-	const goldenRatio = 40503
-	s.phase += goldenRatio
-	return RefreshSpread{phase: s.phase}
-}
-
-// AdvanceRefresh returns the time of the next refresh, from earliestAt to dueAt. That interval is shorter than period, so
-// it takes two or three refreshes until views that opened together cover all of it. Later ones stay at dueAt.
-func (s *RefreshSpread) AdvanceRefresh(earliestAt, dueAt clock.Time, period time.Duration) clock.Time {
-	step := max(min(dueAt.Sub(earliestAt), period-s.appliedDuration), 0)
-	s.appliedDuration += step
-	return dueAt.Add(-(step >> 16) * time.Duration(s.phase))
 }
 
 // Reserve returns the latest time from now to dueAt at which the view server, which has heldPageCount pages in all, is not
@@ -66,4 +38,35 @@ func (s *RefreshSchedule) Reserve(pageCount, heldPageCount int, now, dueAt clock
 	}
 	s.pageCounts[best/length] += pageCount
 	return best
+}
+
+// MinLeveledPageCount is the pages of a view server from which a burst of refreshes would delay its other work. Reserve moves a
+// refresh only to the nearest free slot, so the burst of a cold start would last for many periods.
+const MinLeveledPageCount = 8 * MaxViewPages
+
+// GetMinRefreshAge returns the age below which no refresh is moved, and the demand for a new view is not yet known.
+func (t Timing) GetMinRefreshAge() time.Duration { return t.Staleness / 4 }
+
+// DueRefresh is a refresh that must start by DueAt.
+type DueRefresh struct {
+	PageCount int
+	DueAt     clock.Time
+}
+
+// LevelRefreshes reports whether the first of refreshes, which are in the order of DueAt, should start now, and returns the time
+// until the next call. Each starts as late as it can, unless a later one would then need more than levelRateFactor times the mean
+// rate of pageCount pages. If they need more already, they are spaced at the lowest rate that starts each by its DueAt.
+func (t Timing) LevelRefreshes(refreshes []DueRefresh, pageCount int, now clock.Time) (startsFirst bool, delay time.Duration) {
+	levelPageTime := time.Duration(float64(t.Staleness-t.MinRefreshLead) / (levelRateFactor * float64(pageCount)))
+	slack, pageTime, precedingCount := t.Margin, levelPageTime, time.Duration(0)
+	for _, refresh := range refreshes {
+		if remaining := max(refresh.DueAt.Sub(now), 0); precedingCount > 0 {
+			slack, pageTime = min(slack, remaining-precedingCount*levelPageTime), min(pageTime, remaining/precedingCount)
+		}
+		precedingCount += time.Duration(refresh.PageCount)
+	}
+	if slack > 0 {
+		return false, slack
+	}
+	return true, time.Duration(refreshes[0].PageCount) * pageTime
 }

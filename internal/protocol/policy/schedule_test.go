@@ -8,54 +8,57 @@ import (
 	"github.com/loxbridge/ringcache/internal/clock"
 )
 
-func TestRefreshesOfLargeViewsSpreadOverThePeriod(t *testing.T) {
-	const viewCount, periodCount, window = 44, 2, 3 * time.Second
+// runLeveledRefreshes returns the times of the refreshes, from startAt to endAt, of equal views that were listed within loadDuration.
+func runLeveledRefreshes(t *testing.T, viewCount int, loadDuration time.Duration, startAt, endAt clock.Time) (startTimes []clock.Time) {
+	t.Helper()
 	timing := NewTiming(30 * time.Second)
-	schedule, period := NewRefreshSchedule(timing), timing.Staleness-timing.MinRefreshLead
-	listedAt := make([]clock.Time, viewCount)
-	for index := range listedAt {
-		listedAt[index] = clock.Time(index) * clock.Time(5*time.Second) / viewCount
+	period := timing.Staleness - timing.MinRefreshLead
+	var queue []DueRefresh
+	for index := range time.Duration(viewCount) {
+		queue = append(queue, DueRefresh{MaxViewPages, clock.Time(period + loadDuration*index/time.Duration(viewCount))})
 	}
-	for number := range periodCount {
-		slices.Sort(listedAt)
-		for index, previous := range listedAt {
-			earliest, dueAt := previous.Add(timing.Staleness/2+timing.MaxWait), previous.Add(period)
-			if number == 0 {
-				earliest = earliest.Add(-timing.Staleness / 4)
-				dueAt = new(schedule.NewSpread()).AdvanceRefresh(earliest, dueAt, period)
-			}
-			listedAt[index] = schedule.Reserve(MaxViewPages, viewCount*MaxViewPages, earliest, dueAt)
+	for now := startAt; now < endAt; {
+		if now > queue[0].DueAt {
+			t.Fatalf("a refresh is %v overdue", now.Sub(queue[0].DueAt))
 		}
+		startsFirst, delay := timing.LevelRefreshes(queue, viewCount*MaxViewPages, now)
+		if startsFirst = startsFirst || now == queue[0].DueAt; startsFirst { // The view's own timer starts one that is due.
+			startTimes, queue = append(startTimes, now), append(queue[1:], DueRefresh{MaxViewPages, now.Add(period)})
+		}
+		now = min(now.Add(delay), queue[0].DueAt)
 	}
-	slices.Sort(listedAt)
-	maxCount := int(2 * viewCount * window.Seconds() / period.Seconds())
-	for index := maxCount; index < viewCount; index++ {
-		if elapsed := listedAt[index].Sub(listedAt[index-maxCount]); elapsed < window {
-			t.Fatalf("%d refreshes start within %v, expected at most %d in %v", maxCount+1, elapsed, maxCount, window)
+	return startTimes
+}
+
+func TestViewsThatOpenedTogetherAreRefreshedAtTheirMeanRate(t *testing.T) {
+	const periodCount = 6
+	timing := NewTiming(30 * time.Second)
+	period := timing.Staleness - timing.MinRefreshLead
+	for _, viewCount := range []int{8, 44, 200} {
+		for _, loadDuration := range []time.Duration{0, 5 * time.Second, 20 * time.Second} {
+			startAt := clock.Time(loadDuration)
+			startTimes := runLeveledRefreshes(t, viewCount, loadDuration, startAt, startAt.Add(periodCount*period))
+			if count, expected := len(startTimes), periodCount*viewCount; count > expected+1 || count < expected-1-viewCount/50 {
+				t.Errorf("%d views have %d refreshes in %d periods, expected %d", viewCount, count, periodCount, expected)
+			}
+			for index := 1; index < len(startTimes); index++ {
+				if interval, mean := startTimes[index].Sub(startTimes[index-1]), period/time.Duration(viewCount); interval < mean*95/100 {
+					t.Fatalf("%d views, loaded in %v: refresh %d follows after %v, expected about %v", viewCount, loadDuration, index, interval, mean)
+				}
+			}
 		}
 	}
 }
 
-func TestViewsThatOpenedTogetherCoverThePeriodEvenly(t *testing.T) {
-	const viewCount, periodCount, binCount = 200, 6, 10
+func TestLateRefreshesTakeTheLowestRateThatMeetsTheirDueTimes(t *testing.T) {
+	const viewCount = 101
 	timing := NewTiming(30 * time.Second)
-	schedule, period := NewRefreshSchedule(timing), timing.Staleness-timing.MinRefreshLead
-	var refreshCounts [periodCount * binCount]int
-	for range viewCount {
-		spread, listedAt := schedule.NewSpread(), clock.Time(0)
-		for number := range periodCount {
-			earliestAt, dueAt := listedAt.Add(timing.Staleness/2+timing.MaxWait), listedAt.Add(period)
-			if number == 0 {
-				earliestAt = earliestAt.Add(-timing.Staleness / 4)
-			}
-			listedAt = spread.AdvanceRefresh(earliestAt, dueAt, period)
-			if listedAt < earliestAt || listedAt > dueAt || (number > 2 && listedAt != dueAt) {
-				t.Fatalf("refresh %d is at %v, expected %v to %v, and the latter from refresh 3 on", number, listedAt, earliestAt, dueAt)
-			}
-			refreshCounts[(time.Duration(listedAt)-1)*binCount/period]++
-		}
+	dueAt := clock.Time(timing.Staleness - timing.MinRefreshLead)
+	var expected []clock.Time
+	for index := range time.Duration(viewCount) {
+		expected = append(expected, dueAt.Add((index-viewCount+1)*100*time.Millisecond))
 	}
-	if counts, mean := refreshCounts[binCount:], viewCount/binCount; slices.Max(counts) > mean*12/10 {
-		t.Errorf("the tenths of the periods after the first have %v refreshes, expected at most %d", counts, mean*12/10)
+	if startTimes := runLeveledRefreshes(t, viewCount, 0, expected[0], dueAt+1); !slices.Equal(startTimes, expected) {
+		t.Errorf("the refreshes start at %v, expected %v", startTimes, expected)
 	}
 }

@@ -149,6 +149,8 @@ const (
 	watchScanSpacing = 10 * time.Microsecond
 	// A period has refreshSlotCount slots, in each of which a view server starts up to maxRefreshBurst times its mean of LISTs.
 	refreshSlotCount, maxRefreshBurst = 64, 1.5
+	// levelRateFactor leaves slack for the jitter of the refreshes, each of which would otherwise move all others earlier.
+	levelRateFactor = 1.02
 	// refreshLatencyCount is the number of LIST latencies by which a refresh starts early.
 	refreshLatencyCount = 3
 )
