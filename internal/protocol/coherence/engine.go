@@ -81,6 +81,7 @@ type Engine struct {
 var Methods = []peer.Descriptor{
 	registerMethod, publishMethod, reportMethod, revokeMethod, recallMethod, fetchMethod, pollMethod, OpenMethod,
 	sliceMethod, statMethod, announceSyncMethod, watermarkMethod, confirmMethod, standbyMethod, revokeBatchMethod, relayMethod,
+	reopenMethod,
 }
 
 // New returns an Engine without state, and registers its calls on network.

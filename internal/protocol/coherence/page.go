@@ -162,7 +162,7 @@ func (pr *pageReader) continuePage(r *pageRead) {
 			pr.readSliceAtServer(r, w, now)
 			return
 		}
-		if pr.waitForReopening(r, now) {
+		if pr.waitForReopening(r) {
 			return
 		}
 		if r.registration != nil {
@@ -181,11 +181,12 @@ func (pr *pageReader) continuePage(r *pageRead) {
 }
 
 // waitForReopening reports whether r now waits for the view that replaces a departed server's at its position.
-func (pr *pageReader) waitForReopening(r *pageRead, now clock.Time) bool {
-	if !r.isClient || r.hasAwaitedReopening || r.bypassesViews() || slices.ContainsFunc(r.refused, pr.isLive) {
+func (pr *pageReader) waitForReopening(r *pageRead) bool {
+	isLiveListingView := func(w *watch) bool { return pr.isLive(w) && w.getPolicy().BelongsToListing }
+	if !r.isClient || r.hasAwaitedReopening || r.bypassesViews() || slices.ContainsFunc(r.refused, isLiveListingView) {
 		return false
 	}
-	r.awaitsReopening = pr.recovery.waitForReopening(r.query.Prefix, r.position, now, func() {
+	r.awaitsReopening = pr.recovery.waitForReopening(r.query.Prefix, r.position, func() {
 		if r.awaitsReopening {
 			r.awaitsReopening, r.refused = false, nil
 			pr.continuePage(r)

@@ -20,12 +20,27 @@ func (pr *pageReader) scheduleHedges(interval time.Duration) {
 			return
 		}
 		for _, r := range pr.pageReads.Values() {
-			if r.number <= lastNumber && r.done != nil && r.hedge == nil && !r.awaitsReopening && !r.isLikelyCompletedBy(r.awaited) {
+			if r.number <= lastNumber && r.done != nil && r.hedge == nil && pr.isWorthHedging(r) {
 				pr.startHedge(r)
 			}
 		}
 		pr.scheduleHedges(interval)
 	})
+}
+
+// isWorthHedging is false in a large ring if one view, or its replacement, can have the rest of r. A hedge's round could finish
+// only after that view server's departure, and would then recall from every member.
+func (pr *pageReader) isWorthHedging(r *pageRead) bool {
+	switch {
+	case r.awaitsReopening || r.isLikelyCompletedBy(r.awaited):
+		return false
+	case !pr.recovery.avoidsRecalls() || r.bypassesViews():
+		return true
+	case !r.registration.isActive(): // Its reply has the views, and a hedge would wait for it too.
+		return false
+	}
+	w := pr.findSource(&r.pageBuilder, r.refused)
+	return w == nil || !w.getPolicy().IsAwaitedByListings || !w.extent.Covers(span.New(r.position, span.OfPrefix(r.query.Prefix).End))
 }
 
 // isLikelyCompletedBy reports whether v, which can be nil, has an update after which r needs no other slice.

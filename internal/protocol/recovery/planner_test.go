@@ -100,6 +100,7 @@ func TestListedViewsReopenFirstAndReplicatedOnesBeforeTheyExpire(t *testing.T) {
 	var delays []time.Duration
 	for range 20 {
 		reopening, _ := planner.PlanReopening(replicated, startTime)
+		planner.AddReopening()
 		delays = append(delays, reopening.Delay)
 	}
 	if latest := 10*time.Second - timing.MinRefreshLead; !slices.IsSorted(delays) || delays[1] != 2*timing.Margin || delays[19] != latest {
@@ -113,6 +114,7 @@ func TestListedViewsReopenFirstAndReplicatedOnesBeforeTheyExpire(t *testing.T) {
 	if _, ok := planner.PlanReopening(listed, listed.ExpiresAt.Add(timing.Lead)); ok {
 		t.Error("a view that is expired and unused is reopened")
 	}
+	planner.AddReopening()
 	planner.FinishReopening()
 	if count := planner.GetStatus(Progress{}).PendingReopeningCount; count != 20 {
 		t.Errorf("%d reopenings are pending, expected 20", count)

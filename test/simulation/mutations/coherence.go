@@ -183,7 +183,7 @@ var coherenceMutations = []mutation{
 	removeRule("R9 A view of another revoker's names replaces no recall", "protocol/coherence/round.go",
 		" && t.names.Covers(r.names...)", ""),
 	removeRule("R9 A departed view server stays watched", "protocol/coherence/sharer_watch.go",
-		"\t\t\ts.endedWatches.push(w)\n\t\t\ts.recovery.reopen", "\t\t\tw.closedAt = s.network.Now()\n\t\t\ts.recovery.reopen"),
+		"\t\t\t\ts.endedWatches.push(w)\n\t\t\t}\n\t\t\ts.recovery.planReopening(w)", "\t\t\t\ts.recovery.planReopening(w)\n\t\t\t\tw.closedAt = s.network.Now()\n\t\t\t}"),
 	removeRule("R9 A departed server's views stay published", "protocol/coherence/home.go",
 		"h.network.Now().Sub(departedAt) > h.getRetention()", "true"),
 	removeRule("R10 A home rebuilds gained directories", "protocol/coherence/home_rebuild.go",
