@@ -1,5 +1,7 @@
 # A killed writer published a partial new file
 
+The rule for kills below [lost the logs of killed programs](mount-kill-cannot-tell-log-from-checkpoint.md). It now covers only commit markers and files without bytes, and the bug is open again for other new files.
+
 **Found by** the tester of the recorded suspicions. The empty first version was known from a flaky test.
 
 **How it showed.** SIGKILL before any `close` left `first half, ` in the store, although the mount had seen the kill. Other clients also saw an empty version

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/loxbridge/ringcache/internal/transfer"
 )
 
 var errKilledWriter = errors.New("a signal ended the process that was writing the file, so the previous version stays")
@@ -30,12 +32,16 @@ func (f *fileSystem) Flush(_ <-chan struct{}, in *gofuse.FlushIn) gofuse.Status 
 func (f *fileSystem) closeLocked(h *handle, closer process, lockOwner uint64) error {
 	s, previous := h.file, h.state
 	event := closeEvent{lockOwner: lockOwner, closer: closer.state, isOpener: closer.isSame(h.description.opener)}
+	mayFollowKill := closer.state == processKilled || previous.phase == phaseAbandoned
+	isCommitMarker := mayFollowKill && transfer.NewMarkerOrder(f.Client).GetStage(h.path.path) > 0
 	var err error
 	for {
 		var action closeAction
-		h.state, action = previous.close(s.describe(h), event)
+		file := s.describe(h)
+		file.isCommitMarker = isCommitMarker
+		h.state, action = previous.close(file, event)
 		if action == actionSearch {
-			isFull := previous.needsFullSearch(s.describe(h), event)
+			isFull := previous.needsFullSearch(file, event)
 			event.openingProcesses = new(f.processes.findOpeningProcesses(closer, h.description, h.listOtherOpensLocked(), isFull))
 		} else if err = f.executeCloseLocked(s, action, closer); !errors.Is(err, errBaseReplaced) {
 			break

@@ -11,8 +11,9 @@ import "slices"
 //  1. A close stores the file, or fails.
 //  2. It may leave that to a later close only if one is certain: a process with unstored writes has yet to close, or /proc
 //     shows another descriptor of the open.
-//  3. A closer that /proc shows to be killed stores no unfinished overwrite or creation. Once a writer has been killed, every
-//     upload of the open requires the base, so that the job cannot replace the output of its rerun.
+//  3. A closer that /proc shows to be killed stores no unfinished overwrite or commit marker. It stores the bytes of any other new
+//     file, as a local disk does, since a log is written with the same calls as a checkpoint. Once a writer has been killed,
+//     every upload of the open requires the base, so that the job cannot replace the output of its rerun.
 //  4. No close proves that the content is complete, so the version that it drops is copied to the trash. See planUpload.
 //  5. An immutable file has only one upload. It counts as an unfinished overwrite, and waits for any close that is certain to
 //     follow, unless its opener has written it and keeps no descriptor. If it is empty and /proc shows nothing, the RELEASE stores it.
@@ -124,6 +125,8 @@ type fileState struct {
 	awaitsOtherClose bool
 	// hasDelegatedClose is set once a close has succeeded by leaving the upload of its bytes to another open.
 	hasDelegatedClose bool
+	// isCommitMarker is determined only for a close that can follow a kill.
+	isCommitMarker bool
 }
 
 func (s fileState) wouldEmpty() bool { return s.isEmpty && s.dropsStoredBytes }
@@ -140,7 +143,8 @@ func (s fileState) canDefer() bool {
 
 // isUnfinished reports whether a kill keeps the content from being stored.
 func (s fileState) isUnfinished() bool {
-	return s.truncation == truncationUnclosed || s.truncation == truncationCreated || s.wouldEmpty() || s.isImmutable
+	isUnfinishedCreation := s.truncation == truncationCreated && (s.isEmpty || s.isCommitMarker)
+	return s.truncation == truncationUnclosed || isUnfinishedCreation || s.wouldEmpty() || s.isImmutable
 }
 
 // closeEvent is one FLUSH.

@@ -167,7 +167,7 @@ func listCloseInputs() iter.Seq[closeInput] {
 				openState{changeKind(choose(3)), closePhase(choose(3)), jobState(choose(4)), writerSets[choose(len(writerSets))]},
 				fileState{
 					truncation: truncationState(choose(5)), isEmpty: chooseBool(), dropsStoredBytes: chooseBool(), needsRetry: chooseBool(),
-					isMapped: chooseBool(), hasOtherOpen: chooseBool(),
+					isMapped: chooseBool(), hasOtherOpen: chooseBool(), isCommitMarker: chooseBool(),
 				},
 				closeEvent{closer: processState(choose(4)), isOpener: chooseBool()},
 				searchResults[choose(len(searchResults))],
@@ -186,7 +186,8 @@ func TestEveryCloseFollowsTheRules(t *testing.T) {
 		isLeftToLaterClose := (action == actionSkip || action == actionDefer) && state.change != changeNone
 		isLaterCloseCertain := slices.Contains(next.writers, otherOwner) || (hasSearched && input.found.anyProcess == present)
 		isStore := action == actionStore || action == actionStoreAfterKill
-		isUnfinished := file.truncation == truncationUnclosed || file.truncation == truncationCreated || file.wouldEmpty()
+		isCreated := file.truncation == truncationCreated
+		isUnfinished := file.truncation == truncationUnclosed || (isCreated && (file.isEmpty || file.isCommitMarker)) || file.wouldEmpty()
 		var violation string
 		switch {
 		case action == actionSearch:
@@ -197,6 +198,8 @@ func TestEveryCloseFollowsTheRules(t *testing.T) {
 			violation = "succeeds without an upload, although no later close is certain"
 		case closer == processKilled && isStore && (isUnfinished || action != actionStoreAfterKill):
 			violation = "stores an unfinished overwrite after a kill, or without the condition"
+		case !isUnfinished && (action == actionRefuse || action == actionDiscard):
+			violation = "keeps from the store the bytes of a new file or of a change in place"
 		case isStore && file.dropsStoredBytes && !planUpload(file, action.getCause()).retainsReplaced:
 			violation = "drops stored bytes without a copy, although more content can follow"
 		case action == actionDiscard && (!hasSearched || input.found.anyProcess != absent || len(next.writers) > 0):

@@ -147,8 +147,8 @@ func (c *comparison) renameDirectory() {
 	c.checkStore(slices.Collect(maps.Values(c.files))...)
 }
 
-// killAgent is exitAgent by SIGKILL. The store may then keep the previous version of a file that was being created,
-// overwritten or emptied. It must if the agent was the only writer, and the file is emptied or has not been closed since then.
+// killAgent is exitAgent by SIGKILL. The store may then keep the previous version of a file that was being overwritten or
+// emptied, or is new and empty. It must if the agent was the only writer, and the file is emptied or has not been closed since then.
 func (c *comparison) killAgent(a *agent) {
 	closed, discardCount := c.findDescriptors(func(d *descriptor) bool { return d.agent == a }), c.countDiscards()
 	var abandoned []*modelFile
@@ -157,8 +157,9 @@ func (c *comparison) killAgent(a *agent) {
 		if !d.isWriter || d.file.name == "" || slices.Contains(abandoned, d.file) {
 			continue
 		}
-		isEmptied := c.readLocal(d.file.name) == "" && d.file.stored != absent && d.file.stored != ""
-		if isEmptied || d.file.mayBeHidden {
+		isEmpty, hasStoredBytes := c.readLocal(d.file.name) == "", d.file.stored != absent && d.file.stored != ""
+		isEmptied := isEmpty && hasStoredBytes
+		if isEmptied || (d.file.mayBeHidden && (isEmpty || hasStoredBytes)) {
 			abandoned = append(abandoned, d.file)
 			isOnlyWriter := !slices.ContainsFunc(c.findWriters(d.file), func(other *descriptor) bool { return other.agent != a })
 			mustKeep[d.file] = isOnlyWriter && !c.isSidecar && (isEmptied || d.file.isHidden)

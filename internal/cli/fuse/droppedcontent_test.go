@@ -24,7 +24,7 @@ func TestKnownIssuesOfDroppedContent(t *testing.T) {
 		return
 	}
 	f := startCluster(t).startMount()
-	f.runInDirectory("write-ahead-log", testKilledWriterOfWriteAheadLog)
+	f.runInDirectory("killed-checkpoint", testKilledWriterOfNewCheckpoint)
 	f.runInDirectory("killed-dd", testKilledWriterWithMovedDescriptor)
 	f.runInDirectory("open-during-unlink", testOpenDuringUnlink)
 }
@@ -57,12 +57,12 @@ func testKilledWriterWithMovedDescriptor(f fixture) {
 	knownissue.Check(f.T, f.readStored("image") == absent, "a killed dd publishes no partial file")
 }
 
-// LevelDB opens its log with these flags, and acknowledges a record once write has returned. So does tee.
-func testKilledWriterOfWriteAheadLog(f fixture) {
+// The calls are those with which LevelDB writes its log, which must be stored.
+func testKilledWriterOfNewCheckpoint(f fixture) {
 	job := f.newAgent()
-	f.writeInAgent(job, f.openInAgent(job, "000003.log", createFlags), "record")
+	f.writeInAgent(job, f.openInAgent(job, "step-2.pt", createFlags), "half")
 	f.check(job.kill())
-	knownissue.Check(f.T, f.readStored("000003.log") == "record", "a new write-ahead log survives the kill of its database")
+	knownissue.Check(f.T, f.readStored("step-2.pt") == absent, "a killed writer publishes no partial checkpoint")
 }
 
 func TestDroppedContentWithoutTrash(t *testing.T) {
@@ -77,12 +77,12 @@ func TestDroppedContentWithoutTrash(t *testing.T) {
 	for _, name := range []string{"no-trash", "versioned"} {
 		f.runInDirectory(name, func(f fixture) {
 			job := f.newAgent()
-			f.writeInAgent(job, f.openInAgent(job, "f", createFlags), "half")
+			f.writeInAgent(job, f.openInAgent(job, "f.done", createFlags), "half")
 			f.check(job.kill())
 			if f.countLogLines("trash_path=") > 0 {
 				f.Fatal("the log names a trash_path, although the workers make no copy")
 			}
-			f.checkEqual("the saved file", f.readFile(f.waitForSavedFile("f")), "half")
+			f.checkEqual("the saved file", f.readFile(f.waitForSavedFile("f.done")), "half")
 			f.checkNames("")
 		})
 	}
@@ -173,7 +173,7 @@ func testFailedSecondWriterOfImmutableFile(f fixture) {
 // The number of uploads shows how often the exit has waited for --timeout.
 func testExitWithManyFilesDuringHeldUploads(f fixture) {
 	f = f.startOwnMount("--timeout=1s", "--spool-dir", f.TempDir())
-	job, keys := f.newAgent(), []string{"a", "b", "c", "d", "e"}
+	job, keys := f.newAgent(), []string{"a.done", "b.done", "c.done", "d.done", "e.done"}
 	for _, key := range keys {
 		f.writeInAgent(job, f.openInAgent(job, key, createFlags), key)
 	}
@@ -193,11 +193,11 @@ func testExitWithManyFilesDuringHeldUploads(f fixture) {
 func testDropWithLateUploadResponse(f fixture) {
 	f = f.startOwnMount("--timeout=2s", "--spool-dir", f.TempDir())
 	job := f.newAgent()
-	f.writeInAgent(job, f.openInAgent(job, "f", createFlags), "half")
+	f.writeInAgent(job, f.openInAgent(job, "f.done", createFlags), "half")
 	f.addFault(emulator.FaultHoldResponse, 1, "PutObject")
 	f.check(job.kill())
 	f.clearFaults()
-	f.checkEqual("the saved file", f.readFile(f.waitForSavedFile("f")), "half")
+	f.checkEqual("the saved file", f.readFile(f.waitForSavedFile("f.done")), "half")
 	f.waitUntil("the sibling is deleted", func() bool {
 		entries, err := os.ReadDir(f.root)
 		return err == nil && len(entries) == 0 && len(clustertest.ListTrash(f, f.cluster, f.prefix)) == 1
@@ -207,7 +207,7 @@ func testDropWithLateUploadResponse(f fixture) {
 func testDirectoryRenameDuringDrop(f fixture) {
 	f.runShell("mkdir run; echo done > run/complete; echo restored > run/.g.unstored-AAAAAAAAAAAA")
 	job := f.newAgent()
-	f.writeInAgent(job, f.openInAgent(job, "run/f", createFlags), "half")
+	f.writeInAgent(job, f.openInAgent(job, "run/f.done", createFlags), "half")
 	id, err := f.control.AddFault(f.Context(), emulator.Fault{
 		Kind: emulator.FaultHoldResponse, Prefix: f.getObjectPath("run/.f"), Operations: []string{"PutObject"}, Count: 1, Delay: 2 * time.Second,
 	})
@@ -219,7 +219,7 @@ func testDirectoryRenameDuringDrop(f fixture) {
 	f.checkNames("", "failed/")
 	f.checkNames("failed", ".g.unstored-AAAAAAAAAAAA", "complete")
 	f.prefix = f.getObjectPath("run/")
-	f.checkDropped("f", "half")
+	f.checkDropped("f.done", "half")
 }
 
 func testUnlinkDuringHeldDownload(f fixture) {

@@ -3,6 +3,7 @@
 package fuse_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -27,6 +28,8 @@ func TestKilledWriters(t *testing.T) {
 	}
 	f := startCluster(t).startMount()
 	f.runInDirectory("new-file", testKilledWriterOfNewFile)
+	f.runInDirectory("unfinished-file", testKilledWriterOfUnfinishedFile)
+	f.runInDirectory("new-file-after-rerun", testKilledWriterOfNewFileAfterRerun)
 	f.runInDirectory("after-subprocess", testKillAfterSubprocess)
 	f.runInDirectory("log-and-journal", testKilledWriterOfLogOrJournal)
 	f.runInDirectory("redirection", testRedirectionToNewFile)
@@ -55,17 +58,53 @@ func (f fixture) checkDropped(key, expected string) {
 	f.checkStored(string(entries[0].Path[len(f.prefix):]), absent)
 }
 
+// LevelDB opens its log with createFlags, and acknowledges a record once write has returned. So does tee.
 func testKilledWriterOfNewFile(f fixture) {
+	f.put("was-empty", nil)
+	for key, test := range map[string]struct {
+		flags   int
+		written string
+	}{
+		"000003.log": {createFlags, "record"},
+		"plain":      {unix.O_WRONLY | unix.O_CREAT, "record"},
+		"exclusive":  {unix.O_RDWR | unix.O_CREAT | unix.O_EXCL, "record"},
+		"streamed":   {createFlags, strings.Repeat("x", 9<<20)},
+		"was-empty":  {createFlags, "record"},
+	} {
+		job := f.newAgent()
+		f.writeInAgent(job, f.openInAgent(job, key, test.flags), test.written)
+		f.check(job.kill())
+		f.checkStored(key, test.written)
+		f.checkMounted(key, test.written)
+	}
+	job := f.newAgent()
+	f.openInAgent(job, "unwritten", createFlags)
+	f.check(job.kill())
+	f.checkNames("", "000003.log", "exclusive", "plain", "streamed", "was-empty")
+}
+
+func testKilledWriterOfNewFileAfterRerun(f fixture) {
+	job := f.newAgent()
+	f.writeInAgent(job, f.openInAgent(job, "f", createFlags), "half")
+	f.putDirectly("f", "complete")
+	f.check(job.kill())
+	f.waitUntil("the mount has discarded the file", func() bool { return f.countLogLines("path="+string(f.getObjectPath("f"))+" size=") > 0 })
+	f.checkStored("f", "complete")
+	f.checkDropped("f", "half")
+}
+
+// The names that end in .done are commit markers.
+func testKilledWriterOfUnfinishedFile(f fixture) {
 	for key, test := range map[string]struct {
 		flags             int
 		previous, written string
 	}{
-		"new":       {createFlags, absent, "half"},
-		"plain":     {unix.O_WRONLY | unix.O_CREAT, absent, "half"},
-		"exclusive": {unix.O_RDWR | unix.O_CREAT | unix.O_EXCL, absent, "half"},
-		"streamed":  {createFlags, absent, strings.Repeat("x", 9<<20)},
-		"was-empty": {createFlags, "", "half"},
-		"replaced":  {createFlags, "old", "half"},
+		"new.done":       {createFlags, absent, "half"},
+		"plain.done":     {unix.O_WRONLY | unix.O_CREAT, absent, "half"},
+		"exclusive.done": {unix.O_RDWR | unix.O_CREAT | unix.O_EXCL, absent, "half"},
+		"streamed.done":  {createFlags, absent, strings.Repeat("x", 9<<20)},
+		"was-empty.done": {createFlags, "", "half"},
+		"replaced":       {createFlags, "old", "half"},
 	} {
 		if test.previous != absent {
 			f.put(key, []byte(test.previous))
@@ -77,12 +116,12 @@ func testKilledWriterOfNewFile(f fixture) {
 		f.checkMounted(key, test.previous)
 		f.checkDropped(key, test.written)
 	}
-	f.checkNames("", "replaced", "was-empty")
+	f.checkNames("", "replaced", "was-empty.done")
 }
 
 // The subprocess closes its copy of the descriptor before the first write.
 func testKillAfterSubprocess(f fixture) {
-	for key, flags := range map[string]int{"truncated": createFlags, "exclusive": unix.O_WRONLY | unix.O_CREAT | unix.O_EXCL} {
+	for key, flags := range map[string]int{"truncated.done": createFlags, "exclusive.done": unix.O_WRONLY | unix.O_CREAT | unix.O_EXCL} {
 		job := f.newAgent()
 		descriptor := f.openInAgent(job, key, flags)
 		f.forkAgent(job).exit()
@@ -156,7 +195,7 @@ func testKilledChildOfCreator(f fixture) {
 		child := f.forkAgent(parent, descriptor)
 		f.writeInAgent(child, descriptor, written)
 		f.check(child.kill())
-		f.checkStored(key+".tmp", absent)
+		f.checkStored(key+".tmp", cmp.Or(written, absent))
 		f.checkMounted(key+".tmp", written)
 		f.checkCall(parent, systemCall{Operation: "rename", Name: key + ".tmp", NewName: key}, 0)
 		f.closeInAgent(parent, descriptor, 0)
@@ -167,24 +206,27 @@ func testKilledChildOfCreator(f fixture) {
 // The workers of a data loader outlive their parent for a moment.
 func testOrphanOfKilledCreator(f fixture) {
 	parent := f.newAgent()
-	descriptor := f.openInAgent(parent, "f", createFlags)
+	descriptor, log := f.openInAgent(parent, "f.done", createFlags), f.openInAgent(parent, "log", createFlags)
 	f.writeInAgent(parent, descriptor, "half")
-	orphan := f.forkAgent(parent, descriptor)
+	f.writeInAgent(parent, log, "record")
+	orphan := f.forkAgent(parent, descriptor, log)
 	f.check(parent.kill())
-	f.checkAbsent("f")
+	f.checkAbsent("f.done")
+	f.checkStored("log", "record")
 	orphan.exit()
-	f.checkStored("f", absent)
-	f.checkDropped("f", "half")
+	f.checkStored("f.done", absent)
+	f.checkDropped("f.done", "half")
+	f.checkStored("log", "record")
 }
 
 func testKillWithoutTrash(f fixture) {
 	f = f.startOwnMount("--timeout=2s")
 	f.runShell("mkdir immutable")
 	f.setRule("immutable/", "--immutable")
-	for _, key := range []string{"immutable/f", "outage"} {
+	for _, key := range []string{"immutable/f", "outage.done"} {
 		job := f.newAgent()
 		f.writeInAgent(job, f.openInAgent(job, key, createFlags), "half")
-		if key == "outage" {
+		if key == "outage.done" {
 			f.addFault(emulator.FaultError, 0, "PutObject")
 		}
 		f.check(job.kill())
@@ -196,10 +238,10 @@ func testKillWithoutTrash(f fixture) {
 	// The exit does not wait for a store that holds the request.
 	f.clearFaults()
 	job := f.newAgent()
-	f.writeInAgent(job, f.openInAgent(job, "held", createFlags), "half")
+	f.writeInAgent(job, f.openInAgent(job, "held.done", createFlags), "half")
 	f.addFault(emulator.FaultHoldRequest, 0, "PutObject")
 	f.check(unix.Kill(job.pid, unix.SIGKILL))
-	f.checkEqual("the saved file", f.readFile(f.waitForSavedFile("held")), "half")
+	f.checkEqual("the saved file", f.readFile(f.waitForSavedFile("held.done")), "half")
 	job.exit()
 }
 
@@ -223,9 +265,9 @@ func testEqualRerunDuringUploadOfKilledCommand(f fixture) {
 
 func testUnseenKill(f fixture) {
 	job := f.newAgent()
-	f.writeInAgent(job, f.openInAgent(job, "f", createFlags), "half")
+	f.writeInAgent(job, f.openInAgent(job, "f.done", createFlags), "half")
 	f.check(job.kill())
-	knownissue.Check(f.T, f.readStored("f") == absent, "a killed writer in another PID namespace publishes nothing")
+	knownissue.Check(f.T, f.readStored("f.done") == absent, "a killed writer in another PID namespace publishes no commit marker")
 }
 
 func testUnseenDuplicateOfImmutableFile(f fixture) {

@@ -81,7 +81,7 @@ func (f *fileSystem) createFile(path object.Path, in *gofuse.CreateIn, out *gofu
 }
 
 // isOpenForUpdates reports whether an open with flags would append to an existing file, or read and change it. Its new file is
-// like a change in place, which a kill stores: a database needs its journal to undo the other changes.
+// like a change in place, which every close stores, even while it is empty or after a kill.
 func isOpenForUpdates(flags uint32) bool {
 	return flags&(syscall.O_TRUNC|syscall.O_EXCL) == 0 && flags&(syscall.O_APPEND|syscall.O_RDWR) != 0
 }
