@@ -31,10 +31,11 @@ const (
 	ClaimRelease
 )
 
-// ClaimRequest concerns the exclusive claim on the name Directory, which a mount has while it renames from or to it.
+// ClaimRequest concerns the exclusive claim on the name Directory, which a mount has while it renames from or to it,
+// or has a SQLite database of that name open in WAL mode.
 type ClaimRequest struct {
 	Directory object.Path
-	// Token is random, and is used for one rename.
+	// Token is random, and is not reused after its release.
 	Token  string
 	Action ClaimAction
 }

@@ -15,4 +15,4 @@ An undo would bring the old rows back for all databases.
 **Tests.** `TestRepliesFollowTheCurrentState/reader-of-wal-index` and `lock-in-outage` fail without the fix. Unlike the tester's marked tests, they map the index, as SQLite does:
 a file that is neither mapped nor changed must still get `ESTALE`. `lock-of-mapped-database` guards the exemption's limit.
 
-**Cost.** As on 0.2.0, a connection in WAL mode that stays open does not notice a writer on another mount (`TestKnownIssuesOfSharing/lock-on-two-mounts`).
+**Cost.** A connection in WAL mode that stays open does not notice a writer on another mount. [A later fix](mount-reader-splits-wal-index.md) refuses that writer.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clientrouter"
@@ -16,7 +17,7 @@ import (
 )
 
 // The rename of a directory checks both names once, and then sends many requests. No condition of a store covers a prefix,
-// so it has a claim on each name meanwhile, which excludes the renames of every other mount.
+// so it has a claim on each name meanwhile, which excludes the renames of every other mount. walclaim.go has the other use of claims.
 
 const (
 	claimRenewalInterval = native.ClaimValidity / 3
@@ -26,18 +27,24 @@ const (
 	claimReleaseTimeout = 3 * time.Second
 )
 
-var errClaimIsTaken = errors.New("another rename has the claim")
+var errClaimIsTaken = errors.New("another rename or mount has the claim")
 
 type directoryClaim struct {
 	directory object.Path
 	token     string
+	// waitsForHolder makes ClaimAcquire repeat while another token has the claim.
+	waitsForHolder bool
 	// mu is locked during a renewal, so that concurrent checks share it.
 	mu sync.Mutex
-	// validUntil is guarded by mu.
-	validUntil clock.Time
+	// validUntil is a clock.Time.
+	validUntil atomic.Int64
 }
 
-// claimSet has the claims of one rename, and renews them until release.
+func (c *directoryClaim) isValidFor(duration time.Duration) bool {
+	return clock.Now().Add(duration) < clock.Time(c.validUntil.Load())
+}
+
+// claimSet has the claims of one rename or database, and renews them until release.
 type claimSet struct {
 	f            *fileSystem
 	claims       []*directoryClaim
@@ -45,15 +52,15 @@ type claimSet struct {
 	renewals     sync.WaitGroup
 }
 
-// claimDirectories waits up to Timeout for the claims, in an order that excludes a deadlock. The caller must release
-// the result, also after an error.
-func (f *fileSystem) claimDirectories(directories ...object.Path) (*claimSet, error) {
+// takeClaims takes up to Timeout, in an order that excludes a deadlock. Unless waitsForHolder, it fails at once with
+// errClaimIsTaken. The caller must release the result, also after an error.
+func (f *fileSystem) takeClaims(waitsForHolder bool, directories ...object.Path) (*claimSet, error) {
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
 	renewalContext, stopRenewals := context.WithCancel(context.Background())
 	set := &claimSet{f: f, stopRenewals: stopRenewals}
 	for _, directory := range slices.Sorted(slices.Values(directories)) {
-		claim := &directoryClaim{directory: directory, token: rand.Text()}
+		claim := &directoryClaim{directory: directory, token: rand.Text(), waitsForHolder: waitsForHolder}
 		set.claims = append(set.claims, claim) // A request that fails can still have taken it.
 		if err := f.sendClaimRequest(ctx, claim, native.ClaimAcquire); err != nil {
 			return set, err
@@ -67,7 +74,7 @@ func (f *fileSystem) claimDirectories(directories ...object.Path) (*claimSet, er
 	return set, nil
 }
 
-// sendClaimRequest repeats action after a transient failure, and ClaimAcquire while another token has the claim.
+// sendClaimRequest repeats action after a transient failure.
 func (f *fileSystem) sendClaimRequest(ctx context.Context, claim *directoryClaim, action native.ClaimAction) (err error) {
 	request := native.ClaimRequest{Directory: claim.directory, Token: claim.token, Action: action}
 	for delay := minClaimDelay; ; delay = min(2*delay, maxClaimDelay) {
@@ -85,10 +92,12 @@ func (f *fileSystem) sendClaimRequest(ctx context.Context, claim *directoryClaim
 		case callErr != nil:
 			err = callErr
 		case isHeld, action == native.ClaimRelease:
-			claim.validUntil = startedAt.Add(native.ClaimValidity)
+			claim.validUntil.Store(int64(startedAt.Add(native.ClaimValidity)))
 			return nil
 		case action == native.ClaimRenew:
 			return fmt.Errorf("the claim on s3://%s has expired, because it was not renewed for %v", claim.directory, native.ClaimExpiry)
+		case !claim.waitsForHolder:
+			return errClaimIsTaken
 		default:
 			err = errClaimIsTaken
 		}
@@ -104,14 +113,22 @@ func (f *fileSystem) extendClaim(ctx context.Context, claim *directoryClaim, min
 	defer cancel()
 	claim.mu.Lock()
 	defer claim.mu.Unlock()
-	if clock.Now().Add(minValidity) < claim.validUntil {
+	if claim.isValidFor(minValidity) {
 		return nil
 	}
 	return f.sendClaimRequest(ctx, claim, native.ClaimRenew)
 }
 
-// checkClaims returns nil if no other rename has had one of the claims. It sends requests only after missed renewals.
+// areValid is false after missed renewals.
+func (s *claimSet) areValid() bool {
+	return !slices.ContainsFunc(s.claims, func(claim *directoryClaim) bool { return !claim.isValidFor(0) })
+}
+
+// checkClaims returns nil if no other token has had one of the claims. It sends requests only after missed renewals.
 func (s *claimSet) checkClaims(ctx context.Context) error {
+	if s.areValid() {
+		return nil
+	}
 	for _, claim := range s.claims {
 		if err := s.f.extendClaim(ctx, claim, 0); err != nil {
 			return err
@@ -129,7 +146,7 @@ func (s *claimSet) releaseClaims() {
 	for _, claim := range s.claims {
 		group.Go(func() {
 			if err := s.f.sendClaimRequest(ctx, claim, native.ClaimRelease); err != nil && !errors.Is(err, object.ErrAccessDenied) {
-				s.f.Logger.Warn("cannot release the claim of a rename, so other renames wait for its expiry", "path", claim.directory, "error", err)
+				s.f.Logger.Warn("cannot release a claim, so renames or SQLite connections wait for its expiry", "path", claim.directory, "error", err)
 			}
 		})
 	}

@@ -19,6 +19,7 @@ func (f *fileSystem) Flush(_ <-chan struct{}, in *gofuse.FlushIn) gofuse.Status 
 	defer func() {
 		h.closedAt.Store(time.Now().UnixNano())
 		h.path.locks.removeFunc(func(lock fileLock) bool { return !lock.isFlock && lock.owner == in.LockOwner })
+		f.walClaims.endHoldAtClose(h, in.LockOwner)
 	}()
 	if !h.isWriter {
 		return gofuse.OK

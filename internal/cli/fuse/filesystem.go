@@ -66,6 +66,7 @@ type fileSystem struct {
 	streams       streamGroup
 	drops         dropTable
 	preserved     preservedSpace
+	walClaims     walClaimTable
 	// refusedOpens has the time of each open that checkOpenedVersion has refused, by reservationKey, until its second attempt.
 	refusedOpens sync.Map
 	// releases is locked for reading during each RELEASE of a shared file.

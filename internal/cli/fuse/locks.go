@@ -53,6 +53,12 @@ func (t *lockTable) removeFunc(isMatch func(fileLock) bool) {
 	t.notifyLocked()
 }
 
+func (t *lockTable) containsFunc(isMatch func(fileLock) bool) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(t.locks, isMatch)
+}
+
 // setLocked replaces the owner's locks in the range of request.
 func (t *lockTable) setLocked(request fileLock) {
 	var locks []fileLock

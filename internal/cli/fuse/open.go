@@ -31,6 +31,9 @@ type handle struct {
 	description openDescription
 	// closedAt is the end of the last close, in Unix nanoseconds.
 	closedAt atomic.Int64
+	// walClaim is the claim that the handle holds, or nil. wasRefusedWALClaim limits the log to one refusal.
+	walClaim           atomic.Pointer[walClaim]
+	wasRefusedWALClaim atomic.Bool
 
 	// The fields below are guarded by path.mu.
 
@@ -242,6 +245,7 @@ func (f *fileSystem) openSharedLocked(s *sharedFile, pid, flags uint32, isWriter
 			opener: f.processes.find(pid), openedAt: clock.Now(),
 			inodeNumber: s.inodeNumber.Load(), accessMode: uint64(flags & syscall.O_ACCMODE), device: f.device.Load(),
 		}
+		f.walClaims.addCompanion(s.owner.path, h)
 	}
 	if flags&syscall.O_TRUNC != 0 {
 		h.isOverwrite = flags&syscall.O_EXCL == 0

@@ -21,6 +21,7 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *gofuse.ReleaseIn) {
 	removeLocks := func() { h.path.locks.removeFunc(func(lock fileLock) bool { return lock.handle == h }) }
 	removeHandle := func() {
 		removeLocks()
+		f.walClaims.endHold(h)
 		f.paths.release(h.path)
 		f.nodes.unpin(h.node)
 		if h.origin != nil {

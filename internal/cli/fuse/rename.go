@@ -78,7 +78,7 @@ func (f *fileSystem) renameFile(source, destination object.Path, callerID uint32
 }
 
 func (f *fileSystem) renameDirectory(source, destination object.Path, callerID uint32) error {
-	claims, err := f.claimDirectories(source, destination)
+	claims, err := f.takeClaims(true, source, destination)
 	defer claims.releaseClaims()
 	ctx, cancel := f.newRequestContext()
 	defer cancel()

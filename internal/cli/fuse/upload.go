@@ -139,6 +139,9 @@ func (f *fileSystem) revalidateBaseLocked(s *sharedFile, plan uploadPlan) error 
 // further ones replace only the base. A new file gets none: another client may have read and deleted it since.
 // If a further one succeeds, the call still fails, because the earlier one can yet replace a later write of base's bytes.
 func (f *fileSystem) uploadLocked(s *sharedFile, plan uploadPlan) error {
+	if err := f.checkWALClaimForUpload(s); err != nil {
+		return err
+	}
 	if err := f.revalidateBaseLocked(s, plan); err != nil {
 		return err
 	}

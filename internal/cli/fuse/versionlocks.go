@@ -29,6 +29,16 @@ func (f *fileSystem) acquireLock(request fileLock) (changed <-chan struct{}, err
 		if _, changed := p.locks.tryLock(request, true); changed != nil {
 			return changed, nil
 		}
+		// The claim precedes the check of the version, which its previous holder can have replaced.
+		hadClaim := request.handle.walClaim.Load() != nil
+		defer func() {
+			if err != nil && !hadClaim {
+				f.walClaims.endHold(request.handle)
+			}
+		}()
+		if err = f.checkWALClaimForLock(request); err != nil {
+			return nil, err
+		}
 		if request.certifiesVersion() {
 			p.mu.Lock()
 			defer p.unlock()

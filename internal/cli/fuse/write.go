@@ -13,6 +13,9 @@ import (
 func (f *fileSystem) Write(_ <-chan struct{}, in *gofuse.WriteIn, data []byte) (uint32, gofuse.Status) {
 	h := f.handles.get(in.Fh)
 	s, offset, isMapped := h.file, int64(in.Offset), in.WriteFlags&gofuse.WRITE_CACHE != 0
+	if err := f.checkWALClaimForWrite(h, in.LockOwner, data, in.Offset); err != nil {
+		return 0, f.toStatus("write", f.paths.getPath(h.path), err)
+	}
 	h.path.mu.Lock()
 	defer h.path.unlock()
 	isAppend := in.Flags&syscall.O_APPEND != 0 && !isMapped
