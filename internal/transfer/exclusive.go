@@ -53,7 +53,7 @@ func (m *Mover) replaceEqualCopy(ctx context.Context, pair Pair, options client.
 	return version, err == nil
 }
 
-// readCopyTime sets result.copiedAt after a multipart copy, whose response has no Last-Modified. A failure only keeps
+// readCopyTime sets result.copiedAt after a multipart copy, whose response has no Last-Modified of the store. A failure only keeps
 // RemoveCopies from removing that copy.
 func (m *Mover) readCopyTime(ctx context.Context, result *Result) {
 	ctx, cancel := m.limitRequest(ctx)

@@ -283,7 +283,7 @@ func (m *Mover) copyCurrentVersion(ctx context.Context, result *Result) error {
 				return m.Client.CopyIf(ctx, result.Destination, result.Source, options)
 			})
 		}
-		if err == nil && m.CheckClaim != nil && result.copiedAt == 0 {
+		if err == nil && m.CheckClaim != nil && (result.copiedAt == 0 || !result.CopyETag.IsSinglePart()) {
 			m.readCopyTime(ctx, result)
 		}
 		if !errors.Is(err, object.ErrPreconditionFailed) {

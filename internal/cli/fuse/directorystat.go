@@ -93,6 +93,13 @@ func (f *fileSystem) summarizeEntries(
 ) (entries entrySummary, subdirectories []object.Path, isComplete bool, _ error) {
 	var firstPage entrySummary
 	entryCount := 0
+	// A new file is an entry from its creation, so its upload must not change the hash.
+	isUnlisted := map[string]bool{}
+	for _, path := range f.paths.listUnstored(directory) {
+		if getParent(path) == directory {
+			isUnlisted[string(path[len(directory):])] = true
+		}
+	}
 	for entry, err := range listInternally(ctx, f.Client, directory, "/", object.StorePageSize) {
 		if err != nil {
 			return entrySummary{}, nil, false, err
@@ -104,7 +111,9 @@ func (f *fileSystem) summarizeEntries(
 			firstPage.newestAt = entries.newestAt
 			return firstPage, subdirectories, false, nil
 		}
-		nameHash := xxhash.Sum64String(entry.Key[len(directory.Key()):])
+		name := entry.Key[len(directory.Key()):]
+		nameHash := xxhash.Sum64String(name)
+		delete(isUnlisted, name)
 		if entry.IsPrefix() {
 			entries.subdirectoryHash += nameHash
 			subdirectories = append(subdirectories, object.NewPath(directory.Bucket(), entry.Key))
@@ -115,6 +124,9 @@ func (f *fileSystem) summarizeEntries(
 				entries.newestAt = max(entries.newestAt, writtenAt*int64(time.Second))
 			}
 		}
+	}
+	for name := range isUnlisted {
+		entries.fileHash += xxhash.Sum64String(name)
 	}
 	return entries, subdirectories, true, nil
 }

@@ -34,7 +34,7 @@ type directoryTime struct {
 	renamedAt int64
 }
 
-// ownOverwrite is this mount's last overwrite of a file, which is no change of its directory.
+// ownOverwrite is this mount's last upload of a file that it already showed, which is no change of its directory.
 type ownOverwrite struct {
 	// etag is zero during the upload, when any version can be its result.
 	etag object.ETag
@@ -66,16 +66,19 @@ func newDirectoryTimes() *directoryTimes {
 	}
 }
 
-// beginOverwrite precedes an upload that replaces base. finish takes the new ETag, which is zero after a failure.
-func (t *directoryTimes) beginOverwrite(path object.Path, base object.Fingerprint) (finish func(object.ETag)) {
-	if !base.Exists() {
+// beginOverwrite precedes an upload that replaces base, or else stores a file that was created on this mount at createdAt, in Unix
+// seconds, unless that is 0. finish takes the new ETag, which is zero after a failure.
+func (t *directoryTimes) beginOverwrite(path object.Path, base object.Fingerprint, createdAt int64) (finish func(object.ETag)) {
+	if !base.Exists() && createdAt == 0 {
 		return func(object.ETag) {}
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	previous, hasPrevious := t.overwriteByHash.Lookup(path.Hash())
 	replacedAt := base.LastModified
-	if hasPrevious && previous.etag == base.ETag { // After an upload, base has a time of the local clock.
+	if !base.Exists() {
+		replacedAt = createdAt
+	} else if hasPrevious && previous.etag == base.ETag { // After an upload, base has a time of the local clock.
 		replacedAt = previous.replacedAt
 	}
 	t.overwriteByHash.Set(path.Hash(), ownOverwrite{replacedAt: replacedAt})
@@ -83,6 +86,8 @@ func (t *directoryTimes) beginOverwrite(path object.Path, base object.Fingerprin
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		switch {
+		case !etag.IsZero() && !base.Exists() && time.Now().Unix() == createdAt: // Most new files need no record.
+			t.overwriteByHash.Delete(path.Hash())
 		case !etag.IsZero():
 			t.overwriteByHash.Set(path.Hash(), ownOverwrite{etag: etag, writtenAt: time.Now().Unix(), replacedAt: replacedAt})
 		case hasPrevious:
@@ -93,7 +98,7 @@ func (t *directoryTimes) beginOverwrite(path object.Path, base object.Fingerprin
 	}
 }
 
-// dateFile returns the Last-Modified of version, or that of the version before this mount's overwrites if they have made it.
+// dateFile returns the Last-Modified of version, or, if this mount has uploaded it, the file's time before those uploads.
 func (t *directoryTimes) dateFile(path object.Path, version object.Fingerprint) int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -73,8 +73,11 @@ func (f *fileSystem) createFile(path object.Path, in *gofuse.CreateIn, out *gofu
 	f.paths.retain(p)
 	s.isExclusive = s.isExclusive || in.Flags&syscall.O_EXCL != 0
 	n := f.nodes.referenceShared(s)
-	if !s.hasWriter() && !isOpenForUpdates(in.Flags) {
-		s.truncation = truncationCreated
+	if !s.hasWriter() {
+		s.createdAt = time.Now().Unix()
+		if !isOpenForUpdates(in.Flags) {
+			s.truncation = truncationCreated
+		}
 	}
 	s.markChanged(f.openSharedLocked(s, in.Pid, in.Flags, true, &out.OpenOut), 0)
 	f.directoryTimes.recordChange(getParent(path))

@@ -29,6 +29,8 @@ type sharedFile struct {
 	originKey nodeKey
 	// base is the version that the file was opened on, or has stored last. It is absent for a new file.
 	base object.Fingerprint
+	// createdAt is the time of the creation, in Unix seconds, while the store lacks that. Otherwise it is 0.
+	createdAt int64
 	// hasExactBase is false while the Last-Modified of base is an estimate, as after an upload or a rename.
 	hasExactBase bool
 	// wasBaseSynced is set once base has been compared with the store, not only with the cache.
@@ -201,7 +203,7 @@ func (s *sharedFile) discardSpool() {
 func (s *sharedFile) markStored() {
 	s.dropStream()
 	s.isDirty.Store(false)
-	s.truncation, s.uncertain = truncationNone, uncertainUploads{}
+	s.truncation, s.uncertain, s.createdAt = truncationNone, uncertainUploads{}, 0
 	s.isBaseReplaced, s.isExclusive, s.hasAppend, s.hasDelegatedClose = false, false, false, false
 	s.clearChanges()
 }

@@ -57,7 +57,7 @@ func (s *sharedFile) dropStream() {
 
 // sendContentLocked makes one attempt to store the content with options. It ends the stream, whatever the outcome.
 func (f *fileSystem) sendContentLocked(s *sharedFile, options client.PutOptions) (etag object.ETag, err error) {
-	finishOverwrite := f.directoryTimes.beginOverwrite(s.owner.path, s.base)
+	finishOverwrite := f.directoryTimes.beginOverwrite(s.owner.path, s.base, s.createdAt)
 	defer func() { finishOverwrite(etag) }()
 	etag, err = f.commitStreamLocked(s, options)
 	s.dropStream()

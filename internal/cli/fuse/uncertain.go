@@ -101,7 +101,7 @@ func (f *fileSystem) adoptUploadLocked(s *sharedFile, version object.Fingerprint
 	upload := s.uncertain.uploads[index]
 	// The other uploads require the previous base.
 	s.uncertain = uncertainUploads{}
-	f.directoryTimes.beginOverwrite(s.owner.path, s.base)(version.ETag)
+	f.directoryTimes.beginOverwrite(s.owner.path, s.base, s.createdAt)(version.ETag)
 	f.setBaseLocked(s, version)
 	return upload, true
 }

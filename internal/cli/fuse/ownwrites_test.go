@@ -8,11 +8,10 @@ import (
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/testkit/clustertest"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 )
 
-func TestKnownIssuesOfOwnWrites(t *testing.T) {
+func TestOwnWrites(t *testing.T) {
 	if clustertest.DelegateToOwnProcess(t) {
 		return
 	}
@@ -24,14 +23,23 @@ func TestKnownIssuesOfOwnWrites(t *testing.T) {
 
 func testTimesAfterLateClose(f fixture) {
 	f.check(os.Mkdir(f.getPath("step-1"), 0o755))
-	log := f.open("step-1/log", os.O_CREATE|os.O_WRONLY)
+	log, synced := f.open("step-1/log", os.O_CREATE|os.O_WRONLY), f.open("step-1/synced", os.O_CREATE|os.O_WRONLY)
 	f.write(log, "x")
 	waitForNextSecond()
 	f.put("step-2/model", nil)
 	waitForNextSecond()
 	f.check(log.Close())
-	isOrdered := f.getModificationTime("step-1").Before(f.getModificationTime("step-2"))
-	knownissue.Check(f.T, isOrdered, "the first close of a new file leaves the time of its directory")
+	f.checkOlder("step-1", "step-2")
+	f.check(synced.Sync())
+	f.write(synced, "x")
+	f.check(synced.Close())
+	f.checkOlder("step-1", "step-2")
+	f.check(os.Rename(f.getPath("step-1"), f.getPath("renamed")))
+	f.checkOlder("renamed", "step-2")
+
+	// A new file under the same name does change the directory.
+	f.runShell("rm renamed/log; printf x > renamed/log")
+	f.checkOlder("step-2", "renamed")
 }
 
 // The first key of a subdirectory dates its parent, and has the ETag of this mount's overwrite again.
@@ -64,5 +72,5 @@ func testRemovalOfMultipartCopy(f fixture) {
 	waitForNextSecond()
 	f.checkError(finish(), syscall.EACCES)
 	f.clearFaults()
-	knownissue.Check(f.T, f.readStored("out/a") == absent, "a failed rename removes a copy that was sent as a multipart upload")
+	f.checkStored("out/a", absent)
 }
