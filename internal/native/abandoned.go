@@ -3,6 +3,7 @@ package native
 import "github.com/loxbridge/ringcache/internal/object"
 
 // RecordAbandonedRequestCall takes an AbandonedRequest. After it, the path's owner acknowledges no write that it can destroy.
+// It returns whether the owner has seen the store apply another request with that condition since an equal one was sent.
 const RecordAbandonedRequestCall = "record-abandoned-request"
 
 // FindAbandonedRequestCall takes an AbandonedRequest, and returns whether the path's owner knows of a request like it.

@@ -121,10 +121,7 @@ func statCurrentVersion(ctx context.Context, c *client.Client, path object.Path)
 // success. Absence alone does not show that its request has ended, so the owner of path must first know of that request.
 // The error is object.ErrPreconditionFailed if path exists.
 func ConfirmDeletion(ctx context.Context, c *client.Client, path object.Path, etag object.ETag) error {
-	err := clientrouter.Get(c).CallOwner(ctx, path, func(owner *native.Remote) error {
-		_, err := native.CallMethod[struct{}](ctx, owner, native.RecordAbandonedRequestCall, native.AbandonedRequest{Path: path, ETag: etag, IsDelete: true})
-		return err
-	})
+	_, err := recordAbandonedDelete(ctx, c, path, etag)
 	if err != nil {
 		return err
 	}
@@ -132,6 +129,28 @@ func ConfirmDeletion(ctx context.Context, c *client.Client, path object.Path, et
 		return object.ErrPreconditionFailed
 	}
 	return ignoreNotFound(err)
+}
+
+// confirmOwnDeletion is ConfirmDeletion, but also fails if the owner knows that another request has deleted that version.
+func confirmOwnDeletion(ctx context.Context, c *client.Client, path object.Path, etag object.ETag) error {
+	if err := ConfirmDeletion(ctx, c, path, etag); err != nil {
+		return err
+	}
+	// Only an answer that follows the absence covers the delete that has caused it.
+	isOvertaken, err := recordAbandonedDelete(ctx, c, path, etag)
+	if isOvertaken {
+		return object.ErrPreconditionFailed.Withf("another request has deleted the version %s", etag.Quoted())
+	}
+	return err
+}
+
+func recordAbandonedDelete(ctx context.Context, c *client.Client, path object.Path, etag object.ETag) (isOvertaken bool, err error) {
+	request := native.AbandonedRequest{Path: path, ETag: etag, IsDelete: true}
+	err = clientrouter.Get(c).CallOwner(ctx, path, func(owner *native.Remote) (err error) {
+		isOvertaken, err = native.CallMethod[bool](ctx, owner, native.RecordAbandonedRequestCall, request)
+		return err
+	})
+	return isOvertaken, err
 }
 
 // IsVersionSafe reports whether the owner of path has confirmed that no late request can destroy the version etag. Only then

@@ -303,7 +303,7 @@ func (m *Mover) deleteCopiedVersion(ctx context.Context, result *Result) error {
 	err := m.retry(ctx, isUnapplied, func() error {
 		return deleteIfMatch(ctx, m.Client, path, etag, client.DeleteOptions{Retention: result.retention, IfSameWrite: result.SourceInfo})
 	})
-	confirm := func(ctx context.Context) error { return ConfirmDeletion(ctx, m.Client, path, etag) }
+	confirm := func(ctx context.Context) error { return confirmOwnDeletion(ctx, m.Client, path, etag) }
 	if errors.Is(err, object.ErrInternal) && m.runIdempotent(ctx, confirm) == nil {
 		err = nil
 	}

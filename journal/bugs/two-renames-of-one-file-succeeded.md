@@ -16,4 +16,4 @@ It costs no request: 184, 180 and 189 ms before, and 183, 189 and 194 ms now.
 - The loser's copy stays (`TestKnownIssuesOfRenames/overtaken-file`). The winner can have the same destination and an equal copy, and the store shows the same in both histories.
   A [claim](concurrent-directory-renames-lost-files.md) would prevent the copy. But `rsync` and git rename every file, so it would add three store requests to each, all under the control prefix, whose throttling
   removes workers from the ring.
-- By reading, both still succeed if the loser's delete has an unknown outcome, or a third client has written the source again by then. `EIO` for the first would fail a checkpoint after one lost response.
+- Both can still succeed [after several faults](interrupted-renames-both-succeed.md).

@@ -66,13 +66,17 @@ func (f *fileSystem) renamePath(source, destination object.Path, callerID uint32
 	return err
 }
 
-// renameFile fails if another client has removed source first, so that only one of several renames succeeds. Its copy stays,
-// since the rename that has succeeded can have the same destination.
+// renameFile succeeds only if it has deleted the version that it copied, so that only one of several renames does. A source that has
+// been written again can have been renamed before that. The copy stays, since that rename can have the same destination.
 func (f *fileSystem) renameFile(source, destination object.Path, callerID uint32) error {
 	results, err := f.moveFiles(f.newMover(), []transfer.Pair{{Source: source, Destination: destination}}, nil, callerID)
 	if err == nil && results[0].WasSourceAbsent {
 		f.Logger.Warn("another client has removed the source of a rename, whose copy stays", "path", source, "destination", destination)
 		return syscall.ENOENT
+	}
+	if err == nil && !results[0].IsSourceDeleted {
+		f.Logger.Warn("another client has written the source of a rename, whose copy stays", "path", source, "destination", destination)
+		return syscall.EBUSY
 	}
 	return err
 }

@@ -30,6 +30,14 @@ func TestKnownIssuesOfInterruptedRenames(t *testing.T) {
 	}
 	f := startCluster(t).startMount()
 	f.runInDirectory("equal-write-in-same-second", testEqualWriteInSecondOfCopy)
+	f.runInDirectory("two-failed-deletes", testTwoRenamesWithTwoFailedDeletes)
+}
+
+func TestOneOfTwoInterruptedRenamesSucceeds(t *testing.T) {
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
+	f := startCluster(t).startMount()
 	f.runInDirectory("failed-delete", testTwoRenamesWithFailedDelete)
 	f.runInDirectory("rewritten-source", testTwoRenamesOfRewrittenSource)
 }
@@ -127,11 +135,24 @@ func testTwoRenamesOfRewrittenSource(f fixture) {
 	f.check(syscall.Rename(other.getPath("job"), other.getPath("second")))
 	f.put("job", []byte("2"))
 	f.check(f.control.RemoveFault(f.Context(), holdID))
-	knownissue.Check(f.T, <-result != nil || f.readStored("first") == "2", "only one rename moves a version whose name is written again")
+	f.checkError(<-result, syscall.EBUSY)
+	f.checkStored("job", "2")
+	f.checkStored("second", "1")
+}
+
+func testTwoRenamesWithFailedDelete(f fixture) {
+	if firstErr, secondErr := f.renameTwiceWithFailedDelete(false); (firstErr == nil) == (secondErr == nil) {
+		f.Fatalf("the renames returned %v and %v, expected one success", firstErr, secondErr)
+	}
+}
+
+func testTwoRenamesWithTwoFailedDeletes(f fixture) {
+	firstErr, secondErr := f.renameTwiceWithFailedDelete(true)
+	knownissue.CheckRace(f.T, firstErr != nil || secondErr != nil, "only one of two renames of a file succeeds after two failed DELETEs")
 }
 
 // The first DELETE gets 500 and is not applied, while the second waits for it in the worker.
-func testTwoRenamesWithFailedDelete(f fixture) {
+func (f fixture) renameTwiceWithFailedDelete(losesSecondResponse bool) (firstErr, secondErr error) {
 	other := f.startOwnMount()
 	f.put("job", []byte("x"))
 	firstHoldID, firstResult := f.startFileRename("first")
@@ -142,9 +163,11 @@ func testTwoRenamesWithFailedDelete(f fixture) {
 	f.check(f.control.WaitForFault(f.Context(), deleteHoldID, 1))
 	f.check(f.control.RemoveFault(f.Context(), secondHoldID))
 	time.Sleep(time.Second) // The store does not see a request that waits in the worker.
+	if losesSecondResponse {
+		f.addKeyFault(emulator.FaultLoseResponse, 1, "DeleteObject", "job")
+	}
 	f.check(f.control.RemoveFault(f.Context(), deleteHoldID))
-	firstErr, secondErr := <-firstResult, <-secondResult
-	knownissue.CheckRace(f.T, firstErr != nil || secondErr != nil, "only one of two renames of a file succeeds after a failed DELETE")
+	return <-firstResult, <-secondResult
 }
 
 // The pause begins after the last check of the claims, and outlasts them.

@@ -25,12 +25,15 @@ func (w *Writer) sendRequest(
 ) (etag object.ETag, isAtRisk bool, err error) {
 	w.requests.add(request)
 	etag, err = send()
+	if err == nil && request.ifMatch != "" {
+		w.requests.markOvertaken(request)
+	}
 	isAtRisk = w.requests.finish(request, getOutcome(err), etag)
 	switch {
 	case isAtRisk, w.config.Metadata.IsOwner(request.path):
 	case getOutcome(err) == outcomeUnknown && request.ifMatch != "":
 		abandoned := native.AbandonedRequest{Path: request.path, ETag: object.ParseETag(request.ifMatch)}
-		_, _ = askOwner[struct{}](ctx, w, native.RecordAbandonedRequestCall, abandoned) // The outcome is unknown either way.
+		_, _ = askOwner[bool](ctx, w, native.RecordAbandonedRequestCall, abandoned) // The outcome is unknown either way.
 	case err == nil && !etag.IsZero():
 		if isAtRisk, err = askOwner[bool](ctx, w, native.FindAbandonedRequestCall, native.AbandonedRequest{Path: request.path, ETag: etag}); err != nil {
 			return object.ETag{}, false, object.ErrInternal.Withf("the store holds the write, but the path's owner could not be reached: %v", err)
@@ -62,12 +65,13 @@ func askOwner[Response any](ctx context.Context, w *Writer, name string, request
 
 func (w *Writer) registerAbandonedRequestCalls(server *native.Server) {
 	const recordCall, findCall = native.RecordAbandonedRequestCall, native.FindAbandonedRequestCall
-	native.RegisterMethod(server, recordCall, auth.Read, func(ctx context.Context, caller *auth.Key, request native.AbandonedRequest) (struct{}, error) {
+	native.RegisterMethod(server, recordCall, auth.Read, func(ctx context.Context, caller *auth.Key, request native.AbandonedRequest) (bool, error) {
 		if err := cmp.Or(native.AuthorizeObject(caller, auth.Write, request.Path), request.Path.Validate()); err != nil {
-			return struct{}{}, err
+			return false, err
 		}
-		return native.ServeAtOwner(ctx, server, caller, request.Path, recordCall, request, func() (struct{}, error) {
-			return struct{}{}, w.recordAbandonedRequest(request)
+		return native.ServeAtOwner(ctx, server, caller, request.Path, recordCall, request, func() (bool, error) {
+			err := w.recordAbandonedRequest(request)
+			return w.requests.isOvertaken(request.Path, request.ETag), err
 		})
 	})
 	native.RegisterMethod(server, findCall, auth.Read, func(ctx context.Context, caller *auth.Key, request native.AbandonedRequest) (bool, error) {

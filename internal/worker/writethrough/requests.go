@@ -58,6 +58,8 @@ type storeRequest struct {
 	// expiresAt and element are set for outcomeUnknown.
 	expiresAt clock.Time
 	element   *list.Element
+	// isOvertaken is set once the store has applied a request with the same ifMatch.
+	isOvertaken bool
 }
 
 // canDestroy reports whether r can replace the version etag, which write has created, by anything else.
@@ -131,6 +133,7 @@ func (t *requestTable) finish(request *storeRequest, result outcome, created obj
 		return other.element != nil && other.ifMatch == request.ifMatch &&
 			other.keepsBytes == request.keepsBytes && other.optionsHash == request.optionsHash
 	}); index >= 0 {
+		request.isOvertaken = request.isOvertaken || t.byPath[request.path][index].isOvertaken
 		t.removeLocked(t.byPath[request.path][index]) // request has the same effect, and expires later.
 	}
 	request.expiresAt, request.element = clock.Now().Add(unknownOutcomeLifetime), t.unknown.PushBack(request)
@@ -161,6 +164,24 @@ func (t *requestTable) hasUnknownOutcome(path object.Path) bool {
 	t.removeExpiredLocked()
 	return t.overflow.mayContain(path, object.ETag{}) ||
 		slices.ContainsFunc(t.byPath[path], func(request *storeRequest) bool { return request.outcome == outcomeUnknown })
+}
+
+// markOvertaken follows the success of applied, which has found the version that the other requests with its condition were to remove.
+func (t *requestTable) markOvertaken(applied *storeRequest) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, request := range t.byPath[applied.path] {
+		request.isOvertaken = request.isOvertaken || request.ifMatch == applied.ifMatch
+	}
+}
+
+// isOvertaken reports whether markOvertaken has marked a request that requires the version etag of path.
+func (t *requestTable) isOvertaken(path object.Path, etag object.ETag) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(t.byPath[path], func(request *storeRequest) bool {
+		return request.isOvertaken && object.MatchETag(request.ifMatch, etag)
+	})
 }
 
 // countDelete adds delta to the deleteCounts of path, which must not alias a request buffer.
