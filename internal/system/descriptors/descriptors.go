@@ -2,7 +2,7 @@
 //
 // The kernel assigns the lowest free number, so a new descriptor's number is a lower bound on those in use, whichever
 // part of the process has opened them. The highest numbers below RLIMIT_NOFILE are a reserve, which no client's connection
-// gets. Refusals and writes in progress can use its lower half. The upper half is for peers, the store and the disk tier.
+// gets. Refusals and writes in progress can use its lowest quarter. The rest is for peers, the store and the disk tier.
 package descriptors
 
 import (
@@ -12,16 +12,21 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxReserve is the reserve, unless that exceeds half of the limit. Its upper half is twice the store's connections.
-const maxReserve = 8192
+// The reserve is one in reserveDivisor of the limit, and at least minReserve, unless that exceeds half of the limit. Descriptors
+// that are in use when a client arrives count against that client, so the reserve covers only growth: the store's 2,048
+// connections, and 1,024 more of peers.
+const minReserve, reserveDivisor = 4096, 8
 
 // getThresholds reads the limit each time, because prlimit can change that of a running process.
 func getThresholds() (client, transient int) {
 	var limit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for an unknown resource.
-	total := int(min(limit.Cur, math.MaxInt32))
-	reserve := min(total/2, maxReserve)
-	return total - reserve, total - reserve/2
+	return computeThresholds(int(min(limit.Cur, math.MaxInt32)))
+}
+
+func computeThresholds(total int) (client, transient int) {
+	reserve := min(total/2, max(minReserve, total/reserveDivisor))
+	return total - reserve, total - reserve + reserve/4
 }
 
 // Class says what an accepted connection may be used for.
