@@ -54,6 +54,8 @@ type results struct {
 	Versioning object.Versioning      `cbor:"9,keyasint,omitzero"`
 	Tags       []object.Tag           `cbor:"8,keyasint,omitzero"`
 	Cluster    rpc.ClusterIdentity    `cbor:"15,keyasint,omitzero"`
+	// RingDelta is nil unless the members of Ring are only the added ones.
+	RingDelta *ringDelta `cbor:"40,keyasint,omitzero"`
 	// IsStrictKey is that of the access key which has called GetRing.
 	IsStrictKey bool `cbor:"21,keyasint,omitzero"`
 	// Checksum is that of Version. For a mutation, it and Encryption are from its object.WriteReport.

@@ -1,9 +1,11 @@
 package native
 
 import (
+	"context"
 	"math"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/ring"
 )
 
 // IsMutation reports whether method is sent as a stream.
@@ -49,4 +51,10 @@ func (s *Server) CountHotSamples(listing *object.ListRequest) (count int) {
 		}
 	}
 	return count
+}
+
+// MeasureRingUpdate returns the encoded size of the answer to GetRingUpdate.
+func (r *Remote) MeasureRingUpdate(ctx context.Context, known *ring.Document) (int64, error) {
+	out, err := r.sendQuery(ctx, methodGetRing, arguments{ClusterID: known.ClusterID, Epoch: known.Epoch, MemberDigest: hashMembers(known.Members)})
+	return int64(len(mustSucceed(cborEncoder.Marshal(out)))), err
 }

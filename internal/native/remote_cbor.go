@@ -72,6 +72,9 @@ type RingUpdate struct {
 func (r *Remote) GetRingUpdate(ctx context.Context, known *ring.Document) (RingUpdate, error) {
 	out, err := r.sendQuery(ctx, methodGetRing,
 		arguments{ClusterID: known.ClusterID, Epoch: known.Epoch, MemberDigest: hashMembers(known.Members)})
+	if err == nil && out.RingDelta != nil {
+		out.Ring.Members, err = out.RingDelta.decodeMembers(known.Members, out.Ring.Members)
+	}
 	return RingUpdate{out.Ring, out.Cluster, out.IsStrictKey}, err
 }
 

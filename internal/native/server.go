@@ -61,6 +61,7 @@ type Server struct {
 	adminHandlers map[string]adminHandler
 	hotPaths      hotPathDetector
 	branches      branchSet
+	rings         ringHistory
 
 	latencies   [methodCount]usage.Histogram
 	errorCounts [methodCount]atomic.Int64

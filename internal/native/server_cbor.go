@@ -104,8 +104,8 @@ func (h *handler) serveQuery(ctx context.Context, request *rpc.Request, in *argu
 	case methodGetRing:
 		out.Ring, err = h.getRing(ctx, request, in)
 		out.IsStrictKey = request.Caller.GetCurrent().IsStrict
-		if out.Ring.ClusterID == in.ClusterID && out.Ring.Epoch <= in.Epoch && in.MemberDigest == hashMembers(out.Ring.Members) {
-			out.Ring.Members = nil
+		if err == nil {
+			out.Ring.Members, out.RingDelta = h.rings.encodeMembers(&out.Ring, ringVersion{in.ClusterID, in.Epoch, in.MemberDigest})
 		}
 		out.Cluster = h.config.Cluster
 	case methodSync:
