@@ -46,6 +46,9 @@ func (r *Remote) ChargeTo(caller object.Caller) *Remote {
 // Close fails the calls in flight, except mutations that the worker has accepted.
 func (r *Remote) Close() { r.client.Close() }
 
+// IsConnected reports whether a small call needs no new connection.
+func (r *Remote) IsConnected() bool { return r.client.IsConnected() }
+
 // Lookup makes a Stat or a Read. The data goes to destination if it fits.
 //
 // The size of the data is usually unknown, so a read starts on the small connection class and the worker redirects a large hit to

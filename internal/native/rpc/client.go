@@ -39,6 +39,8 @@ type Client struct {
 	permits [classCount]chan struct{}
 	// averageDataSize is a moving average over the responses of the small class. Concurrent updates can be lost.
 	averageDataSize atomic.Int32
+	// hasLoneBulkCall is true while a call of the bulk class is on a connection of the small class. See tryStartLoneBulkCall.
+	hasLoneBulkCall atomic.Bool
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -51,7 +53,7 @@ func NewClient(address string, config DialConfig, onStall func()) *Client {
 	if config.Cluster.IsZero() {
 		config.binding = new(workerBinding)
 	}
-	c := &Client{address: address, config: config, onStall: onStall}
+	c := &Client{address: address, config: config.WithResumption(), onStall: onStall}
 	for class := range c.permits {
 		c.permits[class] = make(chan struct{}, maxCallsPerClass)
 	}
@@ -85,22 +87,17 @@ func (c *Client) CallAhead(ctx context.Context, class ConnectionClass, call *Cal
 		call.KeyID = ""
 	}
 	var best *connection
-	spillThreshold := c.getSpillThreshold(class)
-	for index := range c.classes[class] {
-		slot := &c.classes[class][index]
-		candidate := slot.Load()
-		if candidate == nil || !candidate.acceptsCalls() {
-			candidate = c.replaceConnection(class, slot, candidate)
-			if candidate == nil {
-				return &disconnectError{c.address, errClientClosed}
-			}
+	if class == BulkClass && c.tryStartLoneBulkCall() {
+		defer c.hasLoneBulkCall.Store(false)
+		best = c.openConnection(SmallClass, 0)
+	} else {
+		if c.hasLoneBulkCall.Load() {
+			c.openConnection(BulkClass, 0) // The next bulk call takes it.
 		}
-		if best == nil || candidate.callCount.Load() < best.callCount.Load() {
-			best = candidate
-		}
-		if best.callCount.Load() < spillThreshold {
-			break
-		}
+		best = c.selectConnection(class)
+	}
+	if best == nil {
+		return &disconnectError{c.address, errClientClosed}
 	}
 	err := best.roundTrip(ctx, call)
 	if err == nil && class == SmallClass {
@@ -111,6 +108,49 @@ func (c *Client) CallAhead(ctx context.Context, class ConnectionClass, call *Cal
 		}
 	}
 	return err
+}
+
+// tryStartLoneBulkCall reports whether a bulk call may use the first connection of the small class, because it is the only call
+// and its own class has no connection. A client whose calls never overlap thus needs one connection to each worker.
+func (c *Client) tryStartLoneBulkCall() bool {
+	if bulk := c.classes[BulkClass][0].Load(); bulk != nil && bulk.acceptsCalls() {
+		return false
+	}
+	return len(c.permits[SmallClass]) == 0 && c.hasLoneBulkCall.CompareAndSwap(false, true)
+}
+
+// selectConnection returns nil if c is closed.
+func (c *Client) selectConnection(class ConnectionClass) (best *connection) {
+	spillThreshold := c.getSpillThreshold(class)
+	for index := range c.classes[class] {
+		candidate := c.openConnection(class, index)
+		if candidate == nil {
+			return nil
+		}
+		if best == nil || candidate.callCount.Load() < best.callCount.Load() {
+			best = candidate
+		}
+		if best.callCount.Load() < spillThreshold {
+			break
+		}
+	}
+	return best
+}
+
+// openConnection returns the connection of class at index, which can still be connecting, or nil if c is closed.
+func (c *Client) openConnection(class ConnectionClass, index int) *connection {
+	slot := &c.classes[class][index]
+	open := slot.Load()
+	if open == nil || !open.acceptsCalls() {
+		return c.replaceConnection(class, slot, open)
+	}
+	return open
+}
+
+// IsConnected reports whether a call of the small class needs no new connection.
+func (c *Client) IsConnected() bool {
+	open := c.classes[SmallClass][0].Load()
+	return open != nil && open.acceptsCalls()
 }
 
 // getSpillThreshold returns the number of calls in flight at which the next connection of class is used.

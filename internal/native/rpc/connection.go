@@ -151,6 +151,7 @@ func (c *connection) startCall(call *Call, frameType frameType) error {
 	}
 	call.id, call.startTick, c.isContinued = c.nextID, c.tick, false
 	c.calls[call.id] = call
+	c.recentCallCount++
 	c.callCount.Store(int32(len(c.calls)))
 	if !c.isTicking {
 		c.isTicking, c.lastReadTick = true, c.tick

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"errors"
+	"net"
 	"time"
 )
 
@@ -22,6 +23,10 @@ const (
 	keptSilenceTicks = continuedSilenceTicks - silenceTicks
 	idleTimeout      = 2 * time.Minute
 )
+
+// keepAlive finds a connection whose other side has vanished. Package net would probe after 15 s, from both sides, which takes 4,000
+// packets a second at a worker with 15,000 idle clients. A client closes its connection before this first probe.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: idleTimeout + 30*time.Second}
 
 func (c *connection) getSilenceLimit() uint32 {
 	switch {
@@ -44,6 +49,7 @@ func (c *connection) isSilentFor(call *Call) bool {
 func (c *connection) checkProgress() {
 	c.mutex.Lock()
 	c.tick++
+	c.recentCallCount /= 2
 	isWaiting, readCount := len(c.calls) > 0 || c.isReceiving.Load(), c.readCount.Load()
 	c.hasTimedOut = c.hasTimedOut && readCount == c.readCountAtTick
 	if readCount != c.readCountAtTick || !isWaiting {

@@ -1,5 +1,9 @@
 package rpc
 
+// minPacedCallCount is the least recentCallCount of a paced connection. Calls also overlap because the server holds them. At a
+// low rate there is then nothing to batch, and each pong would be a write and a packet of its own.
+const minPacedCallCount = 16
+
 // outbox is the write side of a connection. connection.mutex guards it.
 //
 // A system call costs both sides several times what a hit does, so concurrent calls are paced: a write ends in a ping,
@@ -9,6 +13,8 @@ type outbox struct {
 	queued, spare []byte
 	// frameCount counts the frames queued since the last writeQueued, and lastFrameCount those that it wrote.
 	frameCount, lastFrameCount int
+	// recentCallCount grows with each call, and halves with each tick of the watchdog.
+	recentCallCount int
 	// isWriting gives one goroutine the write side of the stream. It is true while connecting.
 	isWriting               bool
 	canPace, isAwaitingPong bool
@@ -72,7 +78,7 @@ func (c *connection) writeQueued() (hasMore bool) {
 	c.mutex.Lock()
 	frames, mustWrite := c.queued, len(c.queued) > 0 || c.isIncomplete
 	c.isIncomplete = false
-	if c.canPace && len(frames) > 0 && len(c.calls) > 1 {
+	if c.canPace && len(frames) > 0 && len(c.calls) > 1 && c.recentCallCount >= minPacedCallCount {
 		frames, c.isAwaitingPong = header{frameType: framePing}.append(frames), true
 	}
 	c.queued, c.spare, c.lastFrameCount, c.frameCount = c.spare[:0], nil, c.frameCount, 0

@@ -69,6 +69,7 @@ type DialConfig struct {
 	// If it is zero, a Client is bound to the worker that it reaches first.
 	Cluster ClusterIdentity
 	binding *workerBinding
+	tickets *ticketCache // may be nil
 }
 
 // VersionError means that the other side of a connection runs a release with another FormatVersion.
@@ -138,7 +139,7 @@ func runHandshake(ctx context.Context, address string, config DialConfig, handsh
 		return nil, object.ErrInvalidArgument.Withf("access key ID has %d bytes, the limit is %d",
 			len(config.KeyID), math.MaxUint8)
 	}
-	dialer := net.Dialer{Timeout: connectTimeout}
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAliveConfig: keepAlive}
 	connection, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
@@ -152,6 +153,10 @@ func runHandshake(ctx context.Context, address string, config DialConfig, handsh
 		}
 		if config.KeyID == "" {
 			tlsConfig.NextProtos = []string{peerProtocol}
+		}
+		// A resumed handshake would skip VerifyPeerCertificate.
+		if config.tickets != nil && tlsConfig.ClientSessionCache == nil && tlsConfig.VerifyPeerCertificate == nil {
+			tlsConfig.ClientSessionCache = config.tickets
 		}
 		connection = tls.Client(socket, tlsConfig)
 	}

@@ -40,7 +40,7 @@ type Messenger struct {
 // NewMessenger returns a messenger. onRefused, if it is not nil, is called on another goroutine whenever an address
 // refuses a connection, or ends it during the handshake.
 func NewMessenger(config DialConfig, onRefused func(address string)) *Messenger {
-	return &Messenger{config: config, onRefused: onRefused, classes: map[classKey]messageClass{}}
+	return &Messenger{config: config.WithResumption(), onRefused: onRefused, classes: map[classKey]messageClass{}}
 }
 
 // Send queues a copy of payload and never blocks. It drops the message and returns false if payload is over

@@ -186,7 +186,8 @@ func NewServer(config ServerConfig, handler Handler) *Server {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if config.TLS != nil {
-		s.initialTLS, s.queuedTLS = &tls.Config{GetConfigForClient: s.getTLSConfig}, tlsqueue.NewConfig(config.TLS)
+		s.config.TLS = shareTickets(config.TLS)
+		s.initialTLS, s.queuedTLS = &tls.Config{GetConfigForClient: s.getTLSConfig}, tlsqueue.NewConfig(s.config.TLS)
 	}
 	s.poller = rawsocket.NewPoller()
 	s.sweeper = sweeper{connections: map[*serverConnection]struct{}{}, wake: make(chan struct{}, 1)}
