@@ -31,7 +31,7 @@ const (
 const (
 	// Relay is how long a relay tries to reach an owner.
 	Relay = UsualTakeover
-	// RefusedRead is the age until which a native client repeats a refused read. A worker's queues hold a call as long.
+	// RefusedRead is the age until which a client's refused request is repeated. A worker's queues hold a call as long.
 	RefusedRead = 18 * time.Second
 	// OverloadRetry is how long any other request is repeated if it has had nothing but refusals. Until a takeover begins, held
 	// requests can fill a worker's limit on calls in flight.

@@ -14,6 +14,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 )
@@ -293,4 +294,37 @@ func TestBatchRepeatsALateDetourAroundAPausedOwner(t *testing.T) {
 	if count := c.answerCount.Load(); count < 3 {
 		t.Errorf("the view server has answered %d stats, expected at least two for the batch and one for its path", count)
 	}
+}
+
+// Thousands of such clients stall together. A slow machine lets the credit grow by one hedge in 4 s.
+func TestIdleClientHasCreditForOneHedge(t *testing.T) {
+	t.Parallel()
+	const callerCount, maxCallsPerHedge = 20, 2
+	startedAt := time.Now()
+	c := startViewCluster(t)
+	c.isDirty.Store(true)
+	c.SetHook(func(ctx context.Context, _ string, _ any) error { return clock.Sleep(ctx, 300*time.Millisecond) })
+	var callers sync.WaitGroup
+	for range callerCount {
+		callers.Go(func() { _, _ = c.routes.Stat(t.Context(), testPath) })
+	}
+	callers.Wait()
+	// A hedge whose detour times out makes a second attempt.
+	if count, limit := c.callCount.Load(), 2*maxCallsPerHedge*int32(1+time.Since(startedAt)/(4*time.Second)); count > limit {
+		t.Errorf("%d late stats caused %d further calls, expected at most %d", callerCount, count, limit)
+	}
+}
+
+func TestUnusedHedgeCreditExpires(t *testing.T) {
+	longtest.Require(t)
+	t.Parallel()
+	c := startViewCluster(t)
+	waitUntil(t, "prompt answers have earned credit", func() bool {
+		for range 100 {
+			_, err := c.routes.Stat(t.Context(), testPath)
+			check(t, err)
+		}
+		return c.routes.CountAvailableHedges() >= 4
+	})
+	waitUntil(t, "one hedge remains", func() bool { return c.routes.CountAvailableHedges() == 1 })
 }

@@ -24,3 +24,12 @@ func (r *Router) GetHeldBytes() int64 { return r.heldBytes.Load() }
 
 // IsUnreachable reports whether a call to the worker at address has ended in a disconnect.
 func (r *Router) IsUnreachable(address string) bool { return r.getTarget(address).isUnreachable.Load() }
+
+// MaxRefusedS3Requests is the number of S3 requests that can wait after a refusal.
+const MaxRefusedS3Requests = maxRefusedS3Requests
+
+// CountAvailableHedges returns the number of hedges that may fail before the router starts no more.
+func (r *Router) CountAvailableHedges() int { return int(maxHedgeDebt-r.hedgeDebt.Load()) / hedgeCost }
+
+// PollRing asks for the ring as the router does once per RingPollInterval.
+func (r *Router) PollRing() { r.refreshRing(false, 0) }

@@ -13,9 +13,12 @@ import (
 const (
 	// hedgeDelay is also the latency up to which an answer counts as prompt.
 	hedgeDelay = 25 * time.Millisecond
-	// A hedge that does not end its call takes hedgeCost prompt answers of owners to repay. An overloaded ring and a cold
+	// A hedge that neither ends its call nor shows a slow hit takes hedgeCost prompt answers of owners to repay. An overloaded ring and a cold
 	// dataset have few of those, and two round trips seldom overtake one there, so they get few hedges.
 	hedgeCost, maxHedgeDebt = 20, 32 * hedgeCost
+	// When the whole ring stalls, every client spends its credit, which is maxHedgeDebt less its debt. So that must follow the
+	// client's rate, or 15,000 idle ones would have 480,000 hedges. It halves in each maxRepeatDelay, down to minHedgeCredit.
+	minHedgeCredit = hedgeCost
 	// A detour that is not prompt shows a slow owner if that has been silent for silenceFactor times its latency.
 	silenceFactor = 2
 )
@@ -194,6 +197,9 @@ func (c *hedgedCall) finish(err error, isMiss bool) *viewAnswer {
 	}
 	if c.slowSince != 0 && !isMiss {
 		c.called.hits.recordSlowHit(c.slowSince, clock.Now())
+		if c.answer == nil { // Otherwise tryHedge has repaid it.
+			c.router.hedgeDebt.repay(hedgeCost)
+		}
 	}
 	return c.answer
 }
@@ -202,7 +208,7 @@ func (c *hedgedCall) finish(err error, isMiss bool) *viewAnswer {
 type hedgeDebt struct{ atomic.Int32 }
 
 func (d *hedgeDebt) tryBorrow() bool {
-	canBorrow := d.Load() < maxHedgeDebt
+	canBorrow := d.Load()+hedgeCost <= maxHedgeDebt
 	if canBorrow {
 		d.Add(hedgeCost)
 	}
@@ -212,5 +218,13 @@ func (d *hedgeDebt) tryBorrow() bool {
 func (d *hedgeDebt) repay(amount int32) {
 	if debt := d.Load(); debt > 0 {
 		d.Add(-min(amount, debt))
+	}
+}
+
+// expireHedgeCredit runs until Close.
+func (r *Router) expireHedgeCredit() {
+	for clock.Sleep(r.ctx, maxRepeatDelay) == nil {
+		credit := maxHedgeDebt - r.hedgeDebt.Load()
+		r.hedgeDebt.Add(credit - max(credit/2, minHedgeCredit))
 	}
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -91,7 +92,8 @@ func (r *Router) refreshOnRequest() {
 
 // refreshRing asks a member, and a seed if members keep giving no ring. Seeds find a cluster whose addresses have all changed.
 func (r *Router) refreshRing(shouldWatch bool, faultDuration time.Duration) {
-	known, source := r.table.Load(), r.selectRingSource()
+	// The few connected members can be cut off with an old ring, so a longer fault asks any.
+	known, source := r.table.Load(), r.selectRingSource(faultDuration < suspicionPeriod)
 	if source == nil || !source.isAskedForRing.CompareAndSwap(false, true) {
 		return
 	}
@@ -128,14 +130,21 @@ func (t *table) isWatched() bool {
 	return len(t.targets) > 0
 }
 
-// watchRing has source hold a watch of known, unless it or enough other members do.
-func (r *Router) watchRing(known *table, source *target) {
-	var slot *atomic.Pointer[target]
-	for index := range known.watchers {
-		if known.watchers[index].Load() == source {
-			return
+func (t *table) isWatchedBy(member *target) bool {
+	for index := range t.watchers {
+		if t.watchers[index].Load() == member {
+			return true
 		}
 	}
+	return false
+}
+
+// watchRing has source hold a watch of known, unless it or enough other members do.
+func (r *Router) watchRing(known *table, source *target) {
+	if known.isWatchedBy(source) {
+		return
+	}
+	var slot *atomic.Pointer[target]
 	for index := 0; slot == nil; index++ {
 		if index == watcherCount {
 			return
@@ -176,7 +185,7 @@ func (r *Router) WaitForRingChange(ctx context.Context, epoch uint64) bool {
 // FetchRing implements native.Relay. The router's own ring is no answer: the document can have been restored or deleted since.
 func (r *Router) FetchRing(ctx context.Context) (ring.Document, error) {
 	r.RequestRefresh()
-	source := r.selectRingSource()
+	source := r.selectRingSource(false)
 	if source == nil {
 		return ring.Document{}, errEmptyRing
 	}
@@ -252,17 +261,25 @@ func (r *Router) adoptSuccessor(update *native.RingUpdate, isFromMember bool) bo
 	return isSuccessor
 }
 
-// selectRingSource returns a random member that is neither suspected nor being asked, or else any member, or nil.
-func (r *Router) selectRingSource() (source *target) {
-	members := r.table.Load().targets
+// selectRingSource returns a random member that is neither suspected nor being asked, or else any member, or nil. With
+// prefersConnected it avoids a handshake, which costs many times what the question does, unless only watchers are connected.
+func (r *Router) selectRingSource(prefersConnected bool) (source *target) {
+	var unconnected *target
+	known := r.table.Load()
+	members := known.targets
 	for _, index := range rand.Perm(len(members)) {
-		if members[index].remote != nil {
-			if source = members[index]; !source.isSuspected() && !source.isAskedForRing.Load() {
-				break
-			}
+		if members[index].remote == nil {
+			continue
 		}
+		if source = members[index]; source.isSuspected() || source.isAskedForRing.Load() {
+			continue
+		}
+		if !prefersConnected || (source.remote.IsConnected() && !known.isWatchedBy(source)) {
+			return source
+		}
+		unconnected = source
 	}
-	return source
+	return cmp.Or(unconnected, source)
 }
 
 // isMember reports whether the router is that of a worker in the ring, whose epochs come from SetRing.

@@ -83,3 +83,19 @@ func TestRingWatchEndsWithTheEpochOrTheLeases(t *testing.T) {
 		t.Errorf("a watch across a new epoch returned %t and %v, expected true", hasChanged, err)
 	}
 }
+
+func TestRingPollUsesAnOpenConnection(t *testing.T) {
+	t.Parallel()
+	cluster := nativetest.Start(t, 16)
+	routes, connected := dialCluster(t, cluster, router.Config{}), cluster.Workers[7].Member.Address
+	_, err := routes.GetRemote(connected).GetRing(t.Context())
+	check(t, err)
+	for range 10 {
+		routes.PollRing()
+	}
+	for _, address := range cluster.GetAddresses() {
+		if address != connected && routes.GetRemote(address).IsConnected() {
+			t.Errorf("a poll has connected to %s, expected only the connection to %s", address, connected)
+		}
+	}
+}

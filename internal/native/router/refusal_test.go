@@ -3,6 +3,10 @@ package router_test
 import (
 	"context"
 	"errors"
+	"io"
+	"math"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,9 +15,9 @@ import (
 	"github.com/loxbridge/ringcache/internal/native/router"
 	"github.com/loxbridge/ringcache/internal/native/rpc"
 	"github.com/loxbridge/ringcache/internal/object"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
+	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/timeouts"
 )
 
@@ -43,11 +47,6 @@ func TestNativeReadOutlastsShortOverflow(t *testing.T) {
 		routes, _ = startRefusingCluster(t, refusal, 2)
 		_, listErr := routes.List(t.Context(), testListing)
 		check(t, errors.Join(headErr, listErr))
-
-		routes, callCount := startRefusingCluster(t, refusal, 2)
-		if err := putText(t.Context(), routes, ""); !errors.Is(err, object.ErrThrottled) || callCount.Load() != 1 {
-			t.Errorf("Put returned %v after %d calls, expected ErrThrottled after 1", err, callCount.Load())
-		}
 	}
 	routes, callCount := startRefusingCluster(t, object.ErrThrottled, 2)
 	if _, err := routes.Head(t.Context(), testPath); !errors.Is(err, object.ErrThrottled) || callCount.Load() != 1 {
@@ -73,22 +72,69 @@ func TestRefusedNativeReadFailsAtItsTimeout(t *testing.T) {
 	}
 }
 
-func TestKnownIssueShortOverflowFailsS3Read(t *testing.T) {
+func TestS3ReadOutlastsShortOverflow(t *testing.T) {
 	t.Parallel()
 	routes, _ := startRefusingCluster(t, object.ErrAdmissionRefused, 2)
 	_, err := bindS3Caller(routes).Head(t.Context(), testPath)
-	if err != nil && !errors.Is(err, object.ErrThrottled) {
-		t.Fatalf("Head returned %v, expected nil or ErrThrottled", err)
-	}
-	knownissue.Check(t, err == nil, "an S3 read outlasts a short overflow of a worker's queue")
+	check(t, err)
 }
 
-func TestKnownIssueShortOverflowFailsWrite(t *testing.T) {
+func TestRefusedS3RequestsLeaveRoomForHits(t *testing.T) {
+	t.Parallel()
+	const excessCount = 10
+	routes, _ := startRefusingCluster(t, object.ErrAdmissionRefused, math.MaxInt32)
+	for range 2 { // The second pass shows that the slots were released.
+		ctx, cancel := context.WithCancel(t.Context())
+		var throttledCount atomic.Int32
+		var requests sync.WaitGroup
+		for range router.MaxRefusedS3Requests + excessCount {
+			requests.Go(func() {
+				if _, err := bindS3Caller(routes).Head(ctx, testPath); errors.Is(err, object.ErrThrottled) {
+					throttledCount.Add(1)
+				}
+			})
+		}
+		storetest.WaitUntil(t, "the excess has failed", func() bool { return throttledCount.Load() >= excessCount })
+		cancel()
+		requests.Wait()
+		if count := throttledCount.Load(); count != excessCount {
+			t.Fatalf("%d requests got ErrThrottled, expected %d", count, excessCount)
+		}
+	}
+}
+
+func TestWriteOutlastsShortOverflow(t *testing.T) {
 	t.Parallel()
 	routes, _ := startRefusingCluster(t, object.ErrAdmissionRefused, 2)
-	err := routes.Delete(t.Context(), testPath, object.MutationOptions{Confirmer: object.LocalCaller})
-	if err != nil && !errors.Is(err, object.ErrThrottled) {
-		t.Fatalf("Delete returned %v, expected nil or ErrThrottled", err)
+	check(t, routes.Delete(t.Context(), testPath, object.MutationOptions{Confirmer: object.LocalCaller}))
+
+	for _, refusal := range []error{object.ErrAdmissionRefused, object.ErrStoreQueueFull, object.ErrThrottled} {
+		for _, canSeek := range []bool{true, false} {
+			const content = "new content"
+			cluster := nativetest.Start(t, 3)
+			routes := dialCluster(t, cluster, router.Config{})
+			var callCount atomic.Int32
+			cluster.GetOwner(testPath.Hash()).SetHook(func(_ context.Context, method string, _ any) error {
+				if method != "Put" || callCount.Add(1) > 1 {
+					return nil
+				}
+				return refusal // The body has been read, as it is before a worker's admission.
+			})
+			body := object.Body{Reader: strings.NewReader(content), Size: int64(len(content))}
+			if !canSeek {
+				body.Reader = io.MultiReader(body.Reader)
+			}
+			_, err := routes.Put(t.Context(), testPath, body, object.PutOptions{Confirmer: object.LocalCaller})
+			if !canSeek || !object.IsRefusal(refusal) {
+				if !errors.Is(err, object.ErrThrottled) || callCount.Load() != 1 {
+					t.Errorf("Put returned %v after %d calls, expected %v after 1", err, callCount.Load(), refusal)
+				}
+				continue
+			}
+			stored, readErr := routes.ReadAll(t.Context(), testPath)
+			if err = errors.Join(err, readErr); err != nil || string(stored) != content || callCount.Load() != 2 {
+				t.Errorf("Put stored %q with error %v after %d calls to the owner, expected %q after 2", stored, err, callCount.Load(), content)
+			}
+		}
 	}
-	knownissue.Check(t, err == nil, "a write that admission has not started outlasts a short overflow of its queue")
 }

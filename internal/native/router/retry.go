@@ -21,6 +21,9 @@ const (
 	// overloadTimeout applies only to a request that has had nothing but refusals: one that has waited for a takeover
 	// keeps waiting.
 	overloadTimeout = timeouts.OverloadRetry
+	// maxRefusedS3Requests limits the S3 requests that wait after a refusal, to a quarter of the least that an endpoint has in
+	// progress. The rest is for hits.
+	maxRefusedS3Requests = 512
 )
 
 var (
@@ -31,22 +34,44 @@ var (
 // retrier holds the state of one request across its attempts.
 type retrier struct {
 	failureCount, refusalCount, failedRelayCount int
-	firstFailure                                 time.Time
+	// queueRefusalCount is the part of refusalCount that is from a worker's queues. A mutation returns to that worker, which
+	// orders the writers of its path.
+	queueRefusalCount int
+	firstFailure      time.Time
 	// routes is the ring of the last attempt, and faultStart the first failure under it.
 	routes     *table
 	faultStart time.Time
-	// readStart is the start of a native client's read, and otherwise zero.
-	readStart time.Time
+	// startedAt is zero for a worker's own request.
+	startedAt time.Time
+	// holdsRefusalSlot is true if the request counts toward maxRefusedS3Requests.
+	holdsRefusalSlot bool
 }
 
-// newReadRetrier returns the retrier of an idempotent call. A native client repeats it after a refusal, since its caller would
-// otherwise send the next one at once, and renew the excess. An S3 client has its own backoff, and its waiting requests
-// would take the endpoint's room for hits.
-func (r *Router) newReadRetrier() (state retrier) {
-	if r.local == nil && r.key == nil {
-		state.readStart = time.Now()
+// newRetrier returns the state of a new request. finishRetries follows its last attempt.
+//
+// A client's request is repeated after a refusal, since its caller would otherwise send the next one at once, and renew the
+// excess. That includes a mutation, which was not applied if it fails with object.ErrThrottled. A worker's own request passes
+// the refusal on, so that only one router repeats it.
+func (r *Router) newRetrier() (state retrier) {
+	if r.local == nil || r.key != nil {
+		state.startedAt = time.Now()
 	}
 	return state
+}
+
+func (r *Router) finishRetries(state *retrier) {
+	if state.holdsRefusalSlot {
+		r.refusalSlots.Release(1)
+	}
+}
+
+// mayRepeatRefusal reports whether a request that a worker's queue has refused is sent again.
+func (r *Router) mayRepeatRefusal(state *retrier) bool {
+	if r.key == nil {
+		return !state.startedAt.IsZero()
+	}
+	state.holdsRefusalSlot = state.holdsRefusalSlot || r.refusalSlots.TryAcquire(1)
+	return state.holdsRefusalSlot
 }
 
 func isRoutingError(err error) bool {
@@ -67,15 +92,17 @@ func (r *Router) waitToRetry(ctx context.Context, state *retrier, routes *table,
 	if state.failureCount == 0 {
 		state.firstFailure = time.Now()
 	}
-	isNativeRead := !state.readStart.IsZero()
+	isNative, isQueueRefusal := r.local == nil && r.key == nil, object.IsRefusal(err)
 	switch {
 	case errors.Is(err, rpc.ErrCongested):
-	case errors.Is(err, rpc.ErrOverloaded) || (isNativeRead && object.IsRefusal(err)):
+	case errors.Is(err, rpc.ErrOverloaded) || (isQueueRefusal && r.mayRepeatRefusal(state)):
 		backoff = maxBackoff << min(state.refusalCount, maxRefusalDoublings)
-		state.refusalCount++
+		if state.refusalCount++; isQueueRefusal {
+			state.queueRefusalCount++
+		}
 		switch hasOnlyRefusals := state.refusalCount > state.failureCount; {
-		case isNativeRead && (hasOnlyRefusals || object.IsRefusal(err)):
-			timeout = min(timeout, timeouts.RefusedRead-state.firstFailure.Sub(state.readStart))
+		case isQueueRefusal || (isNative && hasOnlyRefusals):
+			timeout = min(timeout, timeouts.RefusedRead-state.firstFailure.Sub(state.startedAt))
 		case hasOnlyRefusals:
 			timeout = min(timeout, overloadTimeout)
 		}
@@ -127,7 +154,9 @@ func hideRoutingError(err error) error {
 
 // callOwner runs an idempotent call on the owner of hash until it gets an answer.
 func (r *Router) callOwner(ctx context.Context, hash uint64, call func(worker *target) error) error {
-	for state := r.newReadRetrier(); ; {
+	state := r.newRetrier()
+	defer r.finishRetries(&state)
+	for {
 		routes := r.table.Load()
 		worker, called := r.selectRoute(ctx, routes, hash, state.failedRelayCount)
 		if worker != nil && worker.isUnreachable.Load() && native.IsRelayed(ctx) && r.waitForProbe(ctx, routes, worker) {
@@ -172,9 +201,11 @@ func (r *Router) callAny(
 	if isLocalFirst && r.local != nil {
 		return hideRoutingError(call(native.BindService(r.local.Service, r.caller)))
 	}
-	for state := (retrier{}); ; {
+	state := r.newRetrier()
+	defer r.finishRetries(&state)
+	for {
 		routes := r.table.Load()
-		worker, err := r.selectAny(routes, hash, state.failureCount), error(errEmptyRing)
+		worker, err := r.selectAny(routes, hash, state.failureCount-state.queueRefusalCount), error(errEmptyRing)
 		if worker != nil {
 			if err = call(r.bindService(worker)); err == nil {
 				return nil

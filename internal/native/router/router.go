@@ -101,6 +101,7 @@ type routing struct {
 	heldBytes         atomic.Int64
 	parallelBudget    *semaphore.Weighted
 	hedgeBudget       *semaphore.Weighted
+	refusalSlots      *semaphore.Weighted
 	activeStreamCount atomic.Int64
 	createdAt         time.Time
 	loop              loopDetector
@@ -182,13 +183,17 @@ func newRouter(config Config, local *Local) *Router {
 	config.ReadAheadBytes = cmp.Or(config.ReadAheadBytes, DefaultReadAheadBytes)
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
 	config.RingPollInterval = cmp.Or(config.RingPollInterval, defaultRingPollInterval)
+	config.Dial = config.Dial.WithResumption()
 	r := &Router{routing: &routing{
 		config: config, local: local, targets: map[string]*target{}, createdAt: time.Now(), lane: rand.Uint32(),
 		refreshRequests: make(chan struct{}, 1), departures: map[uint64]time.Time{},
 		parallelBudget: semaphore.NewWeighted(maxParallelGoroutines), hedgeBudget: semaphore.NewWeighted(maxHedgeCount),
+		refusalSlots: semaphore.NewWeighted(maxRefusedS3Requests),
 	}}
+	r.hedgeDebt.Store(maxHedgeDebt - minHedgeCredit)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.table.Store(&table{Ring: ring.New(ring.Document{}), replaced: make(chan struct{})})
+	r.tasks.Go(r.expireHedgeCredit)
 	return r
 }
 

@@ -198,7 +198,9 @@ func (r *Router) readInZone(
 ) (data native.Buffer, ok bool, err error) {
 	// The worker fetches the block even if its ring names another zone owner.
 	request.IsZoneLocal, request.IsForwarded = true, true
-	for state, failureCount := r.newReadRetrier(), 0; failureCount < maxZoneAttempts; {
+	state := r.newRetrier()
+	defer r.finishRetries(&state)
+	for failureCount := 0; failureCount < maxZoneAttempts; {
 		routes := r.table.Load()
 		worker := r.selectZoneWorker(routes, hash, request.Version.Size)
 		if worker == nil {
