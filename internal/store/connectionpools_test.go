@@ -2,14 +2,18 @@ package store
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"runtime/pprof"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/object"
 )
 
@@ -38,5 +42,61 @@ func TestHeadUsesIdleConnectionOfGets(t *testing.T) {
 	defer cancel()
 	if _, err := client.Head(ctx, amazonPath); err != nil {
 		t.Errorf("HEAD returned %v while the store refuses new connections, expected it to use that of the GET", err)
+	}
+}
+
+// Whichever kind of request has opened a connection, every other kind uses it while it is idle.
+func TestRequestsOfAllKindsShareOneConnection(t *testing.T) {
+	isolateConfiguration(t)
+	requests := map[string]func(*Client) error{
+		"HEAD": func(client *Client) error {
+			_, err := client.Head(t.Context(), amazonPath)
+			return err
+		},
+		"GET": func(client *Client) error {
+			result, err := client.Get(t.Context(), amazonPath, object.GetOptions{})
+			if err == nil {
+				_, err = io.Copy(io.Discard, result.Body)
+				result.Body.Close()
+			}
+			return err
+		},
+		"PUT": func(client *Client) error { return putText(t.Context(), client, amazonPath, "") },
+	}
+	for firstName, first := range requests {
+		for secondName, second := range requests {
+			client := connectToMock(t, Config{IsSingleAttempt: true}, func(response http.ResponseWriter, _ *http.Request) { sendObjectHeaders(response) })
+			if err := first(client); err != nil {
+				t.Fatal(err)
+			}
+			client.transport.DialContext = func(_ context.Context, network, _ string) (net.Conn, error) {
+				return nil, &net.OpError{Op: "dial", Net: network, Err: syscall.ECONNREFUSED}
+			}
+			refusedAt := clock.Now()
+			if err := errors.Join(second(client), first(client)); err != nil {
+				t.Errorf("%s after %s: the error is %v while the store refuses new connections, expected none", secondName, firstName, err)
+			}
+			if client.counters.connectivity.hasDialedSince(refusedAt) {
+				t.Errorf("%s after %s: the connection counts as new, expected it to count as reused", secondName, firstName)
+			}
+		}
+	}
+}
+
+// net/http has two goroutines for each of its connections.
+func TestHeadsStartNoGoroutines(t *testing.T) {
+	isolateConfiguration(t)
+	client := connectToMock(t, Config{}, func(response http.ResponseWriter, _ *http.Request) { sendObjectHeaders(response) })
+	pprof.Do(t.Context(), pprof.Labels("test", t.Name()), func(ctx context.Context) {
+		if _, err := client.Head(ctx, amazonPath); err != nil {
+			t.Fatal(err)
+		}
+	})
+	var profile strings.Builder
+	_ = pprof.Lookup("goroutine").WriteTo(&profile, 1) // A Builder does not fail.
+	for stack := range strings.SplitSeq(profile.String(), "\n\n") {
+		if strings.Contains(stack, t.Name()) && strings.Contains(stack, "net/http.(*persistConn)") {
+			t.Errorf("a HEAD has left a goroutine, expected none:\n%s", stack)
+		}
 	}
 }
