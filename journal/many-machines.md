@@ -230,3 +230,37 @@ A rehearsal on one machine has no tunnel, no host names, no partition, and one `
 
 1. Does the whole sequence run there, and does the table build from the collected files, within the limit on their size?
 2. What does a separate client cost a generator's and a worker's machine in packets, memory and CPU time? 5,100 clients of 24 workers give each machine as many connections as 5,100 of 300.
+
+### The design
+
+| Problem | Choice | Rejected |
+|---|---|---|
+| A report waits for the last operation, and needs the store to answer | `--series-file` writes each second as it ends, and the table uses only that | A deadline for the report, which would still lose a killed generator's run |
+| Fault figures comparable with those of 85 clients, and thousands of clients too | The faults run with 85. Then `--rate-steps` moves 10, 35 and 100% of the same load to separate clients, on the same files. At 35%, each has about the target's rate. | Light clients throughout: the table below shows what they would add to every figure. A separate, lighter run: the cost rule would let its views expire. |
+| A generator syncs its prefixes as it starts, which recalls every view | All processes start before the load, and the light ones wait | |
+| A fault meets the previous one's backlog | The tenth follows the steady phase. The slow machine has 25 s to clear, and the last rolling restart 17 s. The table shows each phase's backlog at its start. | Waiting for the backlog, which needs the machines to coordinate |
+| A `verify` that hangs reports nothing | Overlapping runs of 130 s | |
+
+### The rehearsal
+
+One run of 5cd4d1c4 took 15 core-hours: 24 workers on 12 machines of six cores, two shards of six, and seven generators and a verifier of four, with TLS, 160 million files and 96,000 operations/s.
+Its phases were the defaults, except for 60 s of steady load, 35 s of `slow` and 25 s of `rolling`. The sequence ran at the first attempt. None of 36 million answers was wrong, and `verify` checked 249,254 requests without a violation.
+For 385 s, a generator's result had at most 141 KB, and that of a workers' machine 72 KB. The scripts took 0.13% of a workers' machine.
+
+| At 13,700 operations/s a generator | One client a machine | 728 a machine, 5,096 in all |
+|---|---|---|
+| A generator's machine: packets/s; for each operation | 21,000 to 22,000; 1.6 | 57,000 to 59,000; 4.2 |
+| The generators' cores; their connections; their memory | 0.8 to 0.9; 360; not compared | 1.6 to 1.7; 34,000; 1.5 GiB, or 45 KiB a connection |
+| Its median request, ms | 4.4 to 4.9 | 5 to 10 |
+| A workers' machine: packets/s; the workers' cores | 15,000 to 20,000; 0.8 to 1.0 | 40,000 to 45,000; 1.4 to 1.7 |
+| A worker's open files, at most | 636 | 11,187 |
+| The network's round trip: median, p99, in ms | 3.0, 29 | 7.3, 107 |
+
+The generators' rows are those of the two machines whose light clients started in time. The workers' machines are four of the twelve.
+
+- **Separate clients take 2.6 times the packets, and 1.6 times the workers' CPU time,** because no two requests share a packet or a system call. With 150 peers, the tunnel combines even fewer. So the faults run without them.
+- **A client has two connections to each worker,** once it has listed. A limit of 20,000 files admits 11,808 in all, and 300 workers need about 2,000 more for each other than 24 do. So the default is 3,740 clients, and not the 5,100 first guessed.
+- **Ten of the 14 light processes began late, by up to 49 s.** Each dialed 364 clients in turn, at up to 175 ms each. The probable cause is that `Dial` waits for the seeds that are outside the ring, where two workers were, and each process had twelve seeds.
+  It has three now, and at full size 22 clients. The table shows the delay.
+- The zone met a backlog of 2 s, because seven restarts are a larger fault for 24 workers than for 300. `slow` and `rolling` are longer now.
+- The host of one workers' machine took 43 to 58% of its CPU time. All three departures that no fault caused were there. After the zone's loss, the rate was full after 21 s, and for good after 41 s. The fullest worker held 657 of the 1,363 calls in the ring, 550 of them before admission.

@@ -93,6 +93,19 @@ def list_error_rows(results: Results) -> list[list[object]]:
     return rows
 
 
+def list_verify_rows(results: Results) -> list[list[object]]:
+    rows: list[list[object]] = []
+    for machine in results.list_machines("verifier"):
+        for name, reports in machine.fields["verify"].items():
+            for report in reports:
+                rows += [[name, "**violation**", violation] for violation in report.get("violations") or []]
+                operations = (report.get("operations") or {}).items()
+                rows += [
+                    [name, operation, stats["first_error"]] for operation, stats in operations if stats["error_count"]
+                ]
+    return rows
+
+
 def list_metric_rows(results: Results) -> list[list[object]]:
     rows: list[list[object]] = []
     for name in results.list_metric_names():
@@ -135,6 +148,7 @@ def format_details(results: Results) -> str:
             list_membership_rows(results),
         )
         + format_table("Errors", ["Second", "Phase", "Machine", "Counts", "First error"], list_error_rows(results))
+        + format_table("Violations and first errors of `verify`", ["Run", "Kind", "Text"], list_verify_rows(results))
         + format_table(
             "Logs", ["Process", "Level", "Message", "Lines", "First; last second", "First line"], list_log_rows(results)
         )

@@ -15,6 +15,8 @@ MAX_PROCESS_CONNECTIONS = 19_500
 # Shard i writes the mutable files i, i + count and so on, of about 20,000. The light clients' shards come after those,
 # so they verify the busy clients' files as foreign ones.
 LIGHT_SHARD_COUNT, FIRST_LIGHT_SHARD = 100_000, 50_000
+# A client waits for each of its endpoints that is outside the ring, so it gets few.
+SEED_COUNT = 3
 # Each run of the verifier has its own report, so one that hangs in a fault loses little. The runs overlap.
 VERIFY_INTERVAL, VERIFY_LEAD_TIME = 120, 10
 
@@ -22,7 +24,7 @@ VERIFY_INTERVAL, VERIFY_LEAD_TIME = 120, 10
 def list_client_flags(machine: Machine) -> list[str]:
     endpoints = [f"{worker.host}:{worker.native_port}" for worker in machine.plan.list_workers()]
     flags: dict[str, object] = {
-        "endpoints": ",".join(random.sample(endpoints, min(len(endpoints), 12))),
+        "endpoints": ",".join(random.sample(endpoints, SEED_COUNT)),
         "tls-ca": machine.plan_directory / "authority.pem",
         "store-endpoint": machine.store_url,
         "bucket": BUCKET,

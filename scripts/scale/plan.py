@@ -13,14 +13,14 @@ ZONE_COUNT = 3
 BUCKET, CONTROL_BUCKET, ACCESS_KEY_ID = "ringcache", "ringcache-control", "scale"
 # The tenth follows the steady phase, and the zone the mildest fault, so that neither starts with a backlog.
 DEFAULT_PHASES = (
-    "cold:60,steady:300,tenth:25,rejoin:20,slow:35,rolling:25,zone:60,return:30,"
+    "cold:60,steady:300,tenth:25,rejoin:20,slow:40,rolling:35,zone:60,return:30,"
     "clients-10:25,clients-35:20,clients-100:25"
 )
 PHASE_NAMES = ("cold", "steady", "tenth", "rejoin", "slow", "rolling", "zone", "return")
 # In the phase clients-N, the light clients send N% of the rate, and the busy clients the rest.
 LIGHT_PHASE_PREFIX = "clients-"
 # The light clients fetch the ring, one after another, in the seconds before their first phase.
-LIGHT_LEAD_TIME = 10
+LIGHT_LEAD_TIME = 15
 
 
 class Phase(NamedTuple):

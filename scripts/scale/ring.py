@@ -26,7 +26,7 @@ def fetch_ring_metrics(plan: Plan) -> dict[str, dict[str, float]]:
         return metrics and metrics | {"time": time.monotonic()}
 
     workers = plan.list_workers()
-    with ThreadPoolExecutor(32) as pool:
+    with ThreadPoolExecutor(128) as pool:
         answers = pool.map(fetch_timed_metrics, [f"http://{worker.host}:{worker.admin_port}" for worker in workers])
     return {worker.name: metrics for worker, metrics in zip(workers, answers, strict=True) if metrics}
 

@@ -29,6 +29,13 @@ WAITING_GAUGES = {
 BACKLOG_MILLISECONDS = 100
 
 
+def get_start_delay(results: Results, kind: str) -> float:
+    """Return how long after its first phase had begun the last process of a kind was ready to send."""
+    times = [line["time"] for line in results.log_lines if line["msg"] == "applying load" and kind in line["process"]]
+    start = next((phase.start for phase in results.phases if kind == "busy" or phase.light_fraction), math.nan)
+    return max(max(times) - start, 0) if times else math.nan
+
+
 def list_checks(results: Results) -> list[tuple[str, object]]:
     plan, machines = results.plan, results.machines.values()
     total = sum_operations(second for machine in machines for second in machine.seconds.values())
@@ -66,6 +73,7 @@ def list_checks(results: Results) -> list[tuple[str, object]]:
             "Failures of the scripts",
             [f"{name}: {text}" for name, _, _, text in events if "failed" in text][:10] or "None",
         ),
+        ("The last busy; light process began late by, s", [get_start_delay(results, n) for n in ("busy", "light")]),
         ("Servers that were not running at the end", exited[:10] or "None"),
         ("Logs with plain text, such as a panic", with_text[:10] or "None"),
     ]
