@@ -256,11 +256,11 @@ For 385 s, a generator's result had at most 141 KB, and that of a workers' machi
 | A worker's open files, at most | 636 | 11,187 |
 | The network's round trip: median, p99, in ms | 3.0, 29 | 7.3, 107 |
 
-The generators' rows are those of the two machines whose light clients started in time. The workers' machines are four of the twelve.
+The generators' rows are those of the two machines whose light clients started at most a second late. The workers' machines are four of the twelve.
 
 - **Separate clients take 2.6 times the packets, and 1.6 times the workers' CPU time,** because no two requests share a packet or a system call. With 150 peers, the tunnel combines even fewer. So the faults run without them.
-- **A client has two connections to each worker,** once it has listed. A limit of 20,000 files admits 11,808 in all, and 300 workers need about 2,000 more for each other than 24 do. So the default is 3,740 clients, and not the 5,100 first guessed.
-- **Ten of the 14 light processes began late, by up to 49 s.** Each dialed 364 clients in turn, at up to 175 ms each. The probable cause is that `Dial` waits for the seeds that are outside the ring, where two workers were, and each process had twelve seeds.
+- **A client has two connections to each worker,** once it has listed. A limit of 20,000 files admits 11,808 in all, and by calculation one of 300 workers needs about 2,000 more for its peers than one of 24. So the default is 3,740 clients, and not the 5,100 first guessed.
+- **Nine of the 14 light processes began late, by up to 49 s.** Each dialed 364 clients in turn, at up to 160 ms each. The probable cause is that `Dial` waits for the seeds that are outside the ring, where two workers were, and each process had twelve seeds.
   It has three now, and at full size 22 clients. The table shows the delay.
 - The zone met a backlog of 2 s, because seven restarts are a larger fault for 24 workers than for 300. `slow` and `rolling` are longer now.
-- The host of one workers' machine took 43 to 58% of its CPU time. All three departures that no fault caused were there. After the zone's loss, the rate was full after 21 s, and for good after 41 s. The fullest worker held 657 of the 1,363 calls in the ring, 550 of them before admission.
+- The host of one workers' machine took 43 to 58% of its CPU time. All three departures that no fault caused were there. After the zone's loss, the rate was full after 21 s, and for good after 41 s. Meanwhile the fullest worker held 657 of the 1,363 calls in the ring, on average.
