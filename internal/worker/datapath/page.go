@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
@@ -90,10 +91,13 @@ func (s *Service) readPages(ctx context.Context, request *native.BlockRequest, f
 	return native.Buffer{}, errRetryLookup
 }
 
-func (s *Service) prefetchPages(ctx context.Context, request *native.BlockRequest, first, end int64) {
-	if !s.speculation.isPaused(s.cache.FindQuotaIndex(request.Path)) && !s.isCached(request.Path, request.Version, request.Offset/native.BlockSize) {
-		_, _ = s.joinPageFlights(ctx, request, first, end) // The read reports any failure.
+// prefetchPages returns true if the caller is to prefetch the extent of the pages instead.
+func (s *Service) prefetchPages(ctx context.Context, request *native.BlockRequest, first, end int64) (needsExtent bool) {
+	if s.speculation.isPaused(s.cache.FindQuotaIndex(request.Path)) || s.isCached(request.Path, request.Version, request.Offset/native.BlockSize) {
+		return false
 	}
+	_, err := s.joinPageFlights(ctx, request, first, end) // The read reports any failure.
+	return errors.Is(err, errNeedsWholeBlock) && s.canFetchExtent(request)
 }
 
 // assemblePages copies the bytes of request from completed flights and from the cache. It returns false if a page is in neither.
@@ -150,7 +154,10 @@ func (s *Service) joinPageFlights(ctx context.Context, request *native.BlockRequ
 	if s.ctx.Err() != nil {
 		return nil, errClosed
 	}
-	if len(s.flights) >= maxPagedFlights {
+	needsFetch := slices.ContainsFunc(missing, func(index int64) bool { return s.flights[newBlockKey(path, version, index)] == nil })
+	blockFlight := s.flights[newBlockKey(path, version, blockIndex)]
+	isBlockInFlight := blockFlight != nil && blockFlight.isFromStore.Load() // Any other flight can be a claim that is released.
+	if len(s.flights) >= maxPagedFlights || (needsFetch && (isBlockInFlight || s.canFetchExtent(request))) {
 		return nil, errNeedsWholeBlock
 	}
 	flights := make(map[int64]*flight, len(missing))
@@ -199,11 +206,15 @@ func (s *Service) fetchPages(ctx context.Context, path object.Path, version obje
 		}
 		s.counters.fetchedBytes.Add(int64(len(f.data)))
 	}
-	for _, f := range flights { // The readers do not wait for the tiers.
-		close(f.done)
-	}
+	// The readers do not wait for the tiers. The writes are concurrent, so that a slow disk holds fetchMemory no longer than for
+	// one block. See journal/bugs/page-writes-hold-fetch-memory.md.
+	var writes sync.WaitGroup
 	for _, f := range flights {
-		s.putBlock(s.newBlock(from, blockcache.Key{Path: path, Index: f.key.blockIndex}, f.data), blockcache.AdmitByPolicy, nil)
-		s.removeFlight(f)
+		close(f.done)
+		writes.Go(func() {
+			s.putBlock(s.newBlock(from, blockcache.Key{Path: path, Index: f.key.blockIndex}, f.data), blockcache.AdmitByPolicy, nil)
+			s.removeFlight(f)
+		})
 	}
+	writes.Wait()
 }

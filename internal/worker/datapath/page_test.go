@@ -8,6 +8,7 @@ import (
 
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/testkit/storetest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 	"github.com/loxbridge/ringcache/internal/tools/emulator"
 	"github.com/loxbridge/ringcache/internal/worker/blockcache"
@@ -34,6 +35,9 @@ func TestColumnReadsFetchOnlyTheirPages(t *testing.T) {
 		{"a column around two whole blocks", newRange(10*block-page, 2*block+2*page), 3, 2*block + 2*page},
 		{"a whole block in a partly cached run", newRange(13*block, block), 1, block},
 	} {
+		for _, service := range c.services { // The previous case has repeated its read.
+			service.extents.findCredit(path).Store(0)
+		}
 		initialBytes := c.Control.GetStats().BytesServed
 		c.expectRead(path, test.selected, 1)
 		c.expectRequests("cold: "+test.description, test.expectedGets, 0)
@@ -125,5 +129,29 @@ func TestBusyWorkerFetchesABlockInsteadOfPages(t *testing.T) {
 	c.expectRead(path, newRange(block, 10), 1)
 	if fetchedBytes := service.GetStats().FetchedBytes; fetchedBytes != block {
 		t.Errorf("%d bytes were fetched, expected one block", fetchedBytes)
+	}
+}
+
+// A fetch holds its memory until the disk has taken or refused its pages.
+func TestHungDiskWriteDoesNotDelayTheOtherPagesOfAFetch(t *testing.T) {
+	const pageCount = maxSparseSize / native.PageSize
+	c := startCluster(t, 1)
+	path, version := c.put("part.parquet", 1, 3*block)
+	service := c.getBlockOwner(path, 0)
+	useHungDisk(t, service)
+	data, err := service.ReadBlock(t.Context(), native.BlockRequest{Path: path, Version: version, Offset: block, Length: maxSparseSize})
+	if err != nil {
+		t.Fatal(err)
+	}
+	data.Release()
+	countCachedPages := func() int64 { return service.GetStats().Cache.Memory.BlockCount }
+	storetest.WaitUntil(t, "all pages are in memory, or a write has ended", func() bool {
+		service.mu.Lock()
+		flightCount := len(service.flights)
+		service.mu.Unlock()
+		return countCachedPages() == pageCount || flightCount < pageCount
+	})
+	if cachedCount := countCachedPages(); cachedCount != pageCount {
+		t.Errorf("%d of %d pages were offered to the cache when the first write timed out, expected all", cachedCount, pageCount)
 	}
 }
