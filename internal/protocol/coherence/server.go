@@ -4,6 +4,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/loxbridge/ringcache/internal/protocol/policy"
+	"github.com/loxbridge/ringcache/internal/protocol/recovery"
 	"github.com/loxbridge/ringcache/internal/protocol/span"
 	"github.com/loxbridge/ringcache/internal/ring"
 )
@@ -37,6 +38,7 @@ type viewServer struct {
 	refreshSchedule policy.RefreshSchedule
 	leveling        refreshLeveling
 	refreshLog      refreshLog
+	backlog         recovery.ListingBacklog
 	// slowRoundCount is the first rounds of views that have run for long, which shows that a worker is overloaded.
 	slowRoundCount int
 	// standbyStates has one for each range-sync view that is not closed.

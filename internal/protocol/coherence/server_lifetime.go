@@ -203,7 +203,7 @@ func (vs *viewServer) retainView(v *view, now clock.Time) bool {
 	isJustified := isPinned || policy.JustifiesAudit(v.extendedMissCount, v.pageCount, staleness)
 	switch {
 	case v.update != nil || now < v.retryAt:
-	case isDue && isJustified && now < expiry && vs.recovery.reserveMove(v, now): // A joiner gets its part of the views.
+	case isDue && isJustified && now < expiry && vs.reserveMove(v, now): // A joiner gets its part of the views.
 		vs.network.CountEvent("view_moved")
 		vs.replaceView(v, v.snapshot)
 	case isDue && isJustified:

@@ -31,6 +31,13 @@ type OpenRequest struct {
 	ReadAheadPages int
 	// Sequence, if it is not 0, names the target's view that covers Start.
 	Sequence uint64
+	// OwnerBacklog, if it is not 0, means that the owner of the section's hash offers the view, which would take that long there.
+	OwnerBacklog time.Duration `cbor:",omitempty"`
+}
+
+// isBulk reports whether the view is one of the many that range sync opens at once for a dense range.
+func (r *OpenRequest) isBulk() bool {
+	return r.Kind.GetPolicy().IsSpeculative && !r.IsReplacement && r.ReadAheadPages == 0
 }
 
 // OpenReply describes a view that is open.
@@ -55,7 +62,7 @@ func (vs *viewServer) getReadAheadLifetime() time.Duration {
 	return vs.timing.Staleness - vs.timing.Lead*3/2
 }
 
-func (vs *viewServer) handleOpen(from peer.Worker, request *OpenRequest, reply func(*OpenReply, error)) {
+func (vs *viewServer) serveOpen(from peer.Worker, request *OpenRequest, reply func(*OpenReply, error)) {
 	bounds := span.OfSection(request.Section)
 	if vs.network.Ring == nil {
 		reply(nil, object.ErrNotOwner)
@@ -104,12 +111,14 @@ func (vs *viewServer) handleOpen(from peer.Worker, request *OpenRequest, reply f
 		if !request.IsReplacement {
 			limited.End = vs.findSectionEnd(request.Section, request.Kind)
 		}
-		isBulk := viewPolicy.IsSpeculative && !request.IsReplacement && request.ReadAheadPages == 0
 		finishOpening := func() {}
-		if isBulk {
+		if request.isBulk() {
 			limited.Plan, finishOpening = vs.recovery.startOpening(limited.Plan)
 		}
 		v = vs.openView(&limited, priority)
+		if request.OwnerBacklog != 0 {
+			v.offeredBy = from.Incarnation
+		}
 		v.update.waiters = append(v.update.waiters, func(error) { finishOpening() })
 		if viewPolicy.IsAwaitedByListings {
 			vs.standbyStates.push(&standbyState{view: v})
@@ -125,7 +134,7 @@ func (vs *viewServer) handleOpen(from peer.Worker, request *OpenRequest, reply f
 	u.waiters = append(u.waiters, func(err error) {
 		switch {
 		case errors.Is(err, errViewReplaced) || (err == nil && v.node == nil):
-			vs.handleOpen(from, request, reply)
+			vs.serveOpen(from, request, reply)
 		case err != nil:
 			reply(nil, err)
 		default:

@@ -206,7 +206,7 @@ func (vs *viewServer) refreshIfJustified(v *view) {
 	}
 	v.earlyRefreshAt = now.Add(v.earlyRefreshDelay)
 	// A joiner gets its part of the views, one at a time from each view server.
-	if now >= v.refreshAt && now < v.expiresAt && vs.recovery.reserveMove(v, now) {
+	if now >= v.refreshAt && now < v.expiresAt && vs.reserveMove(v, now) {
 		vs.network.CountEvent("view_moved")
 		vs.replaceView(v, v.snapshot)
 		return

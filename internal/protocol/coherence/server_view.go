@@ -10,6 +10,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/protocol/policy"
 	"github.com/loxbridge/ringcache/internal/protocol/span"
+	"github.com/loxbridge/ringcache/internal/ring"
 	"github.com/loxbridge/ringcache/internal/store/scheduler"
 )
 
@@ -34,6 +35,8 @@ type view struct {
 	publication publication
 	// isOpened means that the first round has finished.
 	isOpened bool
+	// offeredBy is the owner of the view's hash if that has offered it to this worker, or 0.
+	offeredBy ring.Incarnation
 
 	viewUsage
 	viewLifetime
@@ -92,6 +95,7 @@ func (vs *viewServer) openView(request *OpenRequest, priority scheduler.Priority
 	vs.setViewSize(v, estimateViewBytes(&request.Plan), request.ExpectedCount)
 	u := vs.newUpdate(v, request.Plan, priority)
 	u.isListedNext = request.IsListedNext
+	removeFromBacklog := vs.addToBacklog(v)
 	// The update ends in a later event, so the caller can add waiters.
 	vs.sharer.activateRegistration(v.registration, func(err error) {
 		if err != nil || v.update != u {
@@ -123,6 +127,7 @@ func (vs *viewServer) openView(request *OpenRequest, priority scheduler.Priority
 				vs.runViewRound(v, r, next, span.Set{v.bounds})
 			}
 			vs.listView(v, func(next *snapshot, _ span.Set) {
+				removeFromBacklog()
 				if v.IsPrefetched || (v.getPolicy().IsSpeculative && u.clientCount == 0 && vs.rounds.hasWaitingBatch()) {
 					vs.rounds.batchRound(func() { startRound(next) })
 				} else {

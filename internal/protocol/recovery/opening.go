@@ -54,3 +54,31 @@ func (p *Planner[Server]) GetOpeningDelay(batchAge time.Duration, getIdleCPUShar
 	}
 	return p.timing.Margin / 4
 }
+
+// ListingBacklog is the pages of a view server's new views that are still being listed. Hashing gives a slow machine as many as a
+// fast one, and it would then be the last by far, and too busy for its clients and for the rounds of all others.
+type ListingBacklog struct {
+	pageCount   int
+	listedPages policy.DecayingSum
+}
+
+// minOfferingPageCount is the backlog from which a server offers new views to another. It is about two views of a large ring.
+const minOfferingPageCount = 8 * policy.MaxViewPages
+
+// Add records a new view of pageCount pages.
+func (b *ListingBacklog) Add(pageCount int) { b.pageCount += pageCount }
+
+// Remove records the end of its LISTs.
+func (b *ListingBacklog) Remove(pageCount int, timing *policy.Timing, now clock.Time) {
+	b.pageCount -= pageCount
+	b.listedPages.Add(float64(pageCount), now, timing.Lead)
+}
+
+// ShouldOffer reports whether the backlog is worth a call to another member for each new view.
+func (b *ListingBacklog) ShouldOffer() bool { return b.pageCount >= minOfferingPageCount }
+
+// EstimateDuration returns how long the backlog and pageCount more would take at the recent rate. Servers that have yet to
+// finish a view are compared by their pages.
+func (b *ListingBacklog) EstimateDuration(pageCount int, timing *policy.Timing, now clock.Time) time.Duration {
+	return time.Duration(float64(timing.Lead) * float64(b.pageCount+pageCount) / (b.listedPages.Get(now, timing.Lead) + minOfferingPageCount))
+}
