@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/clock"
+	"github.com/loxbridge/ringcache/internal/protocol/membership"
 	"github.com/loxbridge/ringcache/internal/protocol/node"
 	"github.com/loxbridge/ringcache/internal/ring"
 	storescheduler "github.com/loxbridge/ringcache/internal/store/scheduler"
@@ -23,6 +24,8 @@ type worker struct {
 	hasLowMemoryLimit bool
 	// diskDelay is the duration of disk reads that the worker reports.
 	diskDelay time.Duration
+	// load is what the worker measures in each second. It slows no event.
+	load membership.Load
 	// busyCPUShare is the use of its processors that the worker measures. It slows no event.
 	busyCPUShare float64
 	// location is that of the next incarnation.
@@ -98,6 +101,13 @@ func (p *process) startIncarnation() {
 	}
 	config.Membership.Self.Zone = fmt.Sprint(p.index % max(s.config.zoneCount, 1))
 	config.Membership.MeasureLoadDelay = func() time.Duration { return p.diskDelay }
+	config.Membership.MeasureLoad = func() membership.Load { return p.load }
+	config.Membership.OnSlowness = func(slowness membership.Slowness) { s.count("measure: " + string(slowness.Measure)) }
+	config.Membership.OnChanges = func(changes []membership.Change) {
+		for _, change := range changes {
+			s.count("change: " + change.Cause)
+		}
+	}
 	config.Membership.OnBranch = func(document *ring.Document) { p.acceptedBranches[document.BranchID] = true }
 	config.Membership.IsStoreNew = func() bool {
 		return s.config.hasNewStore && s.store.document != nil && s.store.latestRank.generation == 1

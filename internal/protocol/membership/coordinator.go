@@ -233,21 +233,25 @@ func (m *Machine) getMinorityWaitTicks(answeringCount, refusingCount int) int {
 	return m.getSilenceTicks() + minorityWaitTicks
 }
 
-// findLeavingMembers returns the members that are draining, and one that is slow if the ring can spare it.
+// findLeavingMembers returns the members that are draining, and as many slow ones as the ring can spare.
 func (m *Machine) findLeavingMembers(now clock.Time) (leaving []ring.Incarnation) {
-	canDrainSlow := m.canDrainSlowWorker(now)
+	drainableCount := m.countDrainableSlowWorkers(now)
 	for _, member := range m.order {
-		request := m.ownDeparture
-		if peer := m.contacts[member.Incarnation]; peer != nil {
-			request = peer.departure
-		}
+		request := m.getDepartureRequest(member.Incarnation)
 		if m.tickCount <= request.drainEndTick {
 			leaving = append(leaving, member.Incarnation)
-		} else if m.tickCount <= request.slowEndTick && canDrainSlow {
-			leaving, canDrainSlow = append(leaving, member.Incarnation), false
+		} else if m.tickCount <= request.slowEndTick && drainableCount > 0 {
+			leaving, drainableCount = append(leaving, member.Incarnation), drainableCount-1
 		}
 	}
 	return leaving
+}
+
+func (m *Machine) getDepartureRequest(member ring.Incarnation) departureRequest {
+	if peer := m.contacts[member]; peer != nil {
+		return peer.departure
+	}
+	return m.ownDeparture
 }
 
 // collectIfOverdue settles an epoch whose writer has left, or has not learned that its put succeeded.

@@ -39,9 +39,14 @@ type Config struct {
 	OnBranch func(*ring.Document)
 	// OnStoreUnreachable, if it is not nil, is called when the worker drains because it alone cannot reach the store.
 	OnStoreUnreachable func()
-	// MeasureLoadDelay, if it is not nil, returns the delay since its last call that only load reveals: the typical
-	// duration of disk reads, or the backlog of peer messages.
+	// MeasureLoadDelay, if it is not nil, returns the typical duration of disk reads since its last call.
 	MeasureLoadDelay func() time.Duration
+	// MeasureLoad, if it is not nil, returns the Load since its last call.
+	MeasureLoad func() Load
+	// OnSlowness, if it is not nil, is called when the Measure of a member changes.
+	OnSlowness func(Slowness)
+	// OnChanges, if it is not nil, receives the changes of each epoch that this worker has written, except a first one.
+	OnChanges func([]Change)
 	// Connectivity can be nil.
 	Connectivity Connectivity
 	// GetStepCount, if it is not nil, counts the signs that the clock may have stood still. Hits call it concurrently.
@@ -80,6 +85,8 @@ type Status struct {
 	JoinError error
 	// EndReason says why the incarnation has left the ring.
 	EndReason string
+	// Slowness is that of the latest offer to leave, or the last one of an incarnation that has ended without being slow.
+	Slowness Slowness
 	// RestoredClusterID is that of the document which later incarnations must replace (S9), or empty.
 	RestoredClusterID string
 	// SettingsRefusal, if it is not nil, keeps later incarnations from starting a ring (S10).
@@ -145,6 +152,7 @@ func New(config Config, host Host, listener Listener) *Machine {
 	m.onTick, m.documents = m.runTick, map[uint64]ring.Document{}
 	m.tokenReads, m.awaitsConnection = map[ring.Incarnation]*tokenRead{}, config.Previous.AwaitsConnection
 	m.settingsRefusal = config.Previous.SettingsRefusal
+	m.measure, m.delayMeasure = MeasureNone, MeasureNone
 	m.isUnreachable = config.Previous.IsUnreachable
 	if config.GetStepCount != nil {
 		m.stepCount = config.GetStepCount()
@@ -197,6 +205,9 @@ func (m *Machine) GetStatus() Status {
 	}
 	if now.Sub(m.writeErrorAt) < m.config.StoreLease { // a put that is still needed is repeated sooner
 		status.WriteError = m.writeError
+	}
+	if status.Slowness = m.offeredSlowness; m.phase == PhaseEnded && m.slowCount == 0 {
+		status.Slowness = m.getSlowness()
 	}
 	if m.phase == PhaseJoining {
 		status.JoinError = cmp.Or(m.getRefusal(), m.checkRecovery())
@@ -275,6 +286,10 @@ func (m *Machine) handleRemoval(removalEpoch uint64) {
 		m.endReason = "this worker is slower than its witnesses"
 		m.countSlowDrain()
 	default:
+		if m.hasLateTimers(stallEndPercent) { // The next incarnation waits for the end of the stall.
+			m.measure = MeasureStall
+			m.slowCount, m.offeredSlowness = 1, m.getSlowness()
+		}
 		m.countFlap()
 		m.end("removed from the ring by another worker")
 		return

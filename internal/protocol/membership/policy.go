@@ -104,6 +104,16 @@ const (
 	slowDelay                             = 75 * time.Millisecond
 	slowFactor                            = 5
 	slowPeriodCount, referencePeriodCount = 7, 2
+	// A worker whose events are busy for saturatedPercent of the time delays its own timers and round trips.
+	saturatedPercent = 50
+	// Work that takes its witnesses up to 8 s takes a worker that is slowFactor times slower up to 32 s longer.
+	busyPeakPeriodCount = 32
+	// A timer is late after lateTimerDelay. A stall lasts from stallStartPercent of late timers until they are under
+	// stallEndPercent, while the process gets less than stalledCPUPercent of a core. A member offers to leave at once, or
+	// after smallRingStallTimeout in a ring of up to largeRingSize members, where its departure moves more.
+	lateTimerDelay                                        = 10 * time.Millisecond
+	stallStartPercent, stallEndPercent, stalledCPUPercent = 75, 37, 50
+	smallRingStallTimeout                                 = 6 * time.Second
 	// One in membersPerSlowWorker members, or one, may be out of the ring for being slow. Any slow member delays all, so
 	// it is one in membersPerSlowWorkerOfLargeRing above largeRingSize members. One that has not returned in
 	// slowWorkerRetention no longer counts.

@@ -16,7 +16,8 @@ import (
 type proposal struct {
 	document ring.Document
 	// failed are the members that it removes against their will.
-	failed []*ring.Member
+	failed  []*ring.Member
+	changes []Change
 }
 
 type proposalState struct {
@@ -91,6 +92,7 @@ func (m *Machine) writeEpoch(joiners []ring.Member, failed, leaving []ring.Incar
 		m.proposal.failed = append(m.proposal.failed, m.current.FindMember(incarnation))
 	}
 	members := slices.DeleteFunc(slices.Clone(m.current.Members), func(member ring.Member) bool { return isOmitted[member.ID] })
+	m.proposal.changes = m.listChanges(members, joiners, failed, leaving)
 	m.proposal.document = ring.Document{
 		FormatVersion: ring.FormatVersion, ClusterID: m.current.ClusterID, Epoch: m.current.Epoch + 1,
 		EpochID: m.random.Uint64(), PreviousEpochID: m.current.EpochID, Settings: m.config.Settings,
@@ -184,6 +186,9 @@ func (m *Machine) concludeProposal() {
 	if m.current.Epoch == p.document.Epoch && slices.Equal(m.current.Members, p.document.Members) {
 		m.pendingBackoff = 0
 		m.recordEvictions(p.failed)
+		if m.config.OnChanges != nil {
+			m.config.OnChanges(p.changes)
+		}
 		m.startRound()
 	}
 }

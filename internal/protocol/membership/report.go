@@ -55,7 +55,7 @@ func (m *Machine) reportIfDue() {
 }
 
 func (m *Machine) sendReport() {
-	report := Message{Kind: KindReport, Suspects: m.collectSuspects(), IsDraining: m.isDraining, IsSlow: m.isSlow}
+	report := Message{Kind: KindReport, Suspects: m.collectSuspects(), IsDraining: m.isDraining, IsSlow: m.measure.IsSlow()}
 	if len(report.Suspects) == 0 && !report.IsDraining && !report.IsSlow {
 		m.reportState = reportState{}
 		return

@@ -1,6 +1,11 @@
 package nodehost
 
-import "time"
+import (
+	"syscall"
+	"time"
+
+	"github.com/loxbridge/ringcache/internal/protocol/membership"
+)
 
 // minBacklog is the wait from which the event queue counts toward the worker's slowness. Bursts cause shorter ones.
 const minBacklog = 500 * time.Millisecond
@@ -35,17 +40,29 @@ func (p *backlogProbe) measureBacklog(queue *eventQueue) time.Duration {
 	return wait
 }
 
-// newLoadDelayMeter returns the MeasureLoadDelay of a new incarnation. One whose predecessor was slow gets no grace period.
-func (r *Runtime) newLoadDelayMeter(wasSlow bool) func() time.Duration {
+// newLoadMeter returns the MeasureLoad of a new incarnation. One whose predecessor was slow gets no grace period.
+func (r *Runtime) newLoadMeter(wasSlow bool) func() membership.Load {
 	var probe backlogProbe
-	return func() time.Duration {
-		if isNew := probe.graceEndsAt.IsZero() || r.node.Network.Settled == nil; isNew && !wasSlow {
+	var previous membership.Load
+	return func() membership.Load {
+		isNew := previous == membership.Load{}
+		if (isNew || r.node.Network.Settled == nil) && !wasSlow {
 			probe.restartGrace()
 		}
-		backlog := probe.measureBacklog(&r.queue)
-		if measure := r.config.Node.Membership.MeasureLoadDelay; measure != nil {
-			return max(measure(), backlog)
+		total := membership.Load{BusyTime: r.queue.getBusyTime(), CPUTime: getProcessCPUTime()}
+		if isNew {
+			previous = total
 		}
-		return backlog
+		load := membership.Load{
+			Backlog: probe.measureBacklog(&r.queue), BusyTime: total.BusyTime - previous.BusyTime, CPUTime: total.CPUTime - previous.CPUTime,
+		}
+		previous = total
+		return load
 	}
+}
+
+func getProcessCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -51,24 +51,21 @@ func TestBacklogOfAJoinerCountsAfterTheGracePeriod(t *testing.T) {
 
 func TestGracePeriodStartsWithTheJoinAndExemptsOnlyTheBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const diskDelay = time.Second
-		var config Config
-		config.Node.Membership.MeasureLoadDelay = func() time.Duration { return diskDelay }
-		r, release := New(config), make(chan struct{})
+		r, release := New(Config{}), make(chan struct{})
 		defer r.Close()
 		defer close(release)
 		r.queue.push(routine, func() { <-release })
 		synctest.Wait()
-		measureNew, measureSlow, startedAt := r.newLoadDelayMeter(false), r.newLoadDelayMeter(true), time.Now()
+		measureNew, measureSlow, startedAt := r.newLoadMeter(false), r.newLoadMeter(true), time.Now()
 		measureNew()
 		measureSlow()
 		expectDelays := func(situation string, hasGrace bool) {
 			backlog := time.Since(startedAt)
 			expected := backlog
 			if hasGrace {
-				expected = diskDelay
+				expected = 0
 			}
-			if actual, actualOfSlow := measureNew(), measureSlow(); actual != expected || actualOfSlow != backlog {
+			if actual, actualOfSlow := measureNew().Backlog, measureSlow().Backlog; actual != expected || actualOfSlow != backlog {
 				t.Errorf("%s, the delay is %v, and %v after slowness, expected %v and %v", situation, actual, actualOfSlow, expected, backlog)
 			}
 		}
@@ -79,5 +76,23 @@ func TestGracePeriodStartsWithTheJoinAndExemptsOnlyTheBacklog(t *testing.T) {
 		expectDelays("within the grace period", true)
 		time.Sleep(time.Second)
 		expectDelays("after the grace period", false)
+	})
+}
+
+func TestLoadHasTheBusyTimeOfItsPeriod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := New(Config{})
+		defer r.Close()
+		measure, work := r.newLoadMeter(true), func() { time.Sleep(100 * time.Millisecond) }
+		synctest.Wait()
+		r.runOrQueue(routine, work)
+		measure()
+		r.queue.push(routine, work, work)
+		time.Sleep(time.Second)
+		r.runOrQueue(routine, work)
+		time.Sleep(time.Second)
+		if busyTime := measure().BusyTime; busyTime != 300*time.Millisecond {
+			t.Errorf("BusyTime is %v after two queued events and an inline one of 100ms each, expected 300ms", busyTime)
+		}
 	})
 }

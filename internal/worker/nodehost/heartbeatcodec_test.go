@@ -12,7 +12,7 @@ func TestHeartbeatsKeepEveryFieldInEitherEncoding(t *testing.T) {
 	plain := membership.Message{
 		From: membership.Endpoint{Incarnation: 1<<64 - 1, Address: "a:1"}, To: membership.Endpoint{Incarnation: 2, Address: "b:2"},
 		ClusterID: "cluster", Epoch: 3, SettledEpoch: 4, EpochID: 5, SentAt: 6, RequestedGrant: time.Second, GrantedUntil: 7, Echo: -8,
-		AnsweredSentAt: 9, HoldsLease: true, ReadAge: 10, CanConnect: true, Delay: 11,
+		AnsweredSentAt: 9, HoldsLease: true, ReadAge: 10, CanConnect: true, Delay: 11, LateTimerPercent: 12, BusyPercent: 13,
 	}
 	flagged, relayed, report := plain, plain, plain
 	flagged.NeedsReply, flagged.HoldsLease, flagged.LacksStore, flagged.LacksConnections = true, false, true, true

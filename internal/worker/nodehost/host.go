@@ -147,9 +147,10 @@ func (h *host) HandleRemoved() {
 		close(h.drained)
 		return
 	}
-	reason := h.node.Membership.GetStatus().EndReason
+	status := h.node.Membership.GetStatus()
 	h.group.Go(func() {
-		h.config.Logger.Warn("removed from the ring; joining again without metadata", "reason", reason)
+		h.config.Logger.Warn("removed from the ring; joining again without metadata",
+			append([]any{"reason", status.EndReason}, describeSlowness(status.Slowness)...)...)
 	})
 	h.eventCounts["incarnation_ended"]++
 	(*Runtime)(h).createNode()

@@ -41,6 +41,10 @@ type eventQueue struct {
 	backgroundCredit time.Duration
 	// envelopeBytes is the size of the peer envelopes among the events.
 	envelopeBytes atomic.Int64
+	// busySince is when the consumer took an event after it had found none, or zero. busyTime is the sum of the earlier
+	// such intervals.
+	busySince time.Time
+	busyTime  time.Duration
 }
 
 func (q *eventQueue) push(level priority, events ...func()) {
@@ -90,7 +94,25 @@ func (q *eventQueue) finishInline() {
 	q.isInline = false
 	if q.getLengthLocked() > 0 {
 		q.signal()
+	} else {
+		q.markIdleLocked()
 	}
+}
+
+func (q *eventQueue) markIdleLocked() {
+	if !q.busySince.IsZero() {
+		q.busyTime, q.busySince = q.busyTime+time.Since(q.busySince), time.Time{}
+	}
+}
+
+// getBusyTime returns for how long the consumer has had events, whether or not it had a processor.
+func (q *eventQueue) getBusyTime() time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.busySince.IsZero() {
+		return q.busyTime
+	}
+	return q.busyTime + time.Since(q.busySince)
 }
 
 func (q *eventQueue) getLength() int {
@@ -140,9 +162,13 @@ func (q *eventQueue) pop() (func(), priority) {
 			if len(events) == 1 {
 				q.events[level] = events[:0] // so that the next push does not allocate
 			}
+			if q.busySince.IsZero() {
+				q.busySince = time.Now()
+			}
 			return event, level
 		}
 	}
+	q.markIdleLocked()
 	return nil, routine
 }
 

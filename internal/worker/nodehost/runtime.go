@@ -127,7 +127,8 @@ func (r *Runtime) createNode() {
 	if r.node != nil {
 		config.Membership.Previous = r.node.Membership.GetStatus()
 	}
-	config.Membership.MeasureLoadDelay = r.newLoadDelayMeter(config.Membership.Previous.SlowCount > 0)
+	config.Membership.MeasureLoad = r.newLoadMeter(config.Membership.Previous.SlowCount > 0)
+	config.Membership.OnSlowness, config.Membership.OnChanges = (*host)(r).logSlowness, (*host)(r).logChanges
 	config.OnImmutableChange = (*host)(r).logImmutableChange
 	r.node = node.New(config, (*host)(r))
 	r.node.SetPinnedPrefixes(r.pinnedPrefixes)

@@ -1,0 +1,16 @@
+package main
+
+// slownessMutations weaken the rules by which a slow worker leaves. They affect no safety rule, so only scripts catch them.
+var slownessMutations = []mutation{
+	removeRule("Slowness: a large ring does not wait for the end of a stall", membershipDirectory+"stall.go", " || len(m.order) > largeRingSize", ""),
+	removeRule("Slowness: a stall is particular to one worker", membershipDirectory+"stall.go", "percent > 2*m.getWitnessLateTimerPercent()", "true"),
+	removeRule("Slowness: a worker that gets CPU time is not stalled", membershipDirectory+"stall.go", " && m.latestCPUPercent < stalledCPUPercent", ""),
+	removeRule("Slowness: one pause is no stall", membershipDirectory+"stall.go", "min(tickLateness/spacing, sampleCount)", "tickLateness / spacing"),
+	removeRule("Slowness: a removal during a stall delays the join", membershipDirectory+"machine.go", "m.hasLateTimers(stallEndPercent)", "false"),
+	removeRule("Slowness: busy witnesses explain a backlog", membershipDirectory+"load.go", "m.busyPercent > slowFactor*m.getWitnessBusyPercent() && ", ""),
+	removeRule("Slowness: a worker's own work explains a backlog", membershipDirectory+"load.go", " && m.cpuPercent < 100", ""),
+	removeRule("Slowness: a recovery outlasts that of the witnesses", membershipDirectory+"heartbeat.go", "slices.Max(m.busyPercents[:])", "m.busyPercent"),
+	removeRule("Slowness: an unexplained backlog counts", membershipDirectory+"slowness.go", "isShortOfCPU := m.isShortOfCPU()", "isShortOfCPU := false"),
+	removeRule("Slowness: a saturated worker delays its own timers", membershipDirectory+"slowness.go", "m.busyPercent >= saturatedPercent || ", ""),
+	removeRule("Slowness: slow workers share an epoch", membershipDirectory+"coordinator.go", "drainableCount-1", "0"),
+}
