@@ -61,7 +61,13 @@ type memberRecord struct {
 	recordedAt clock.Time
 	// isDue means that the record is in the home's due records, or that its worker is being asked.
 	isRemoved, isDue bool
+	// checkInterval is the number of checks from one question to the next, or 0 for one. skippedCount is those since the last.
+	checkInterval, skippedCount uint8
 }
+
+// maxCheckInterval bounds how long a worker stays a target of rounds after it has stopped sharing a directory. In a large ring,
+// every worker shares hundreds of directories for good (journal/peer-reports.md).
+const maxCheckInterval = 8
 
 // anyDirectory is the directory of a record that makes its worker a sharer of all directories of the home (R11).
 const anyDirectory object.Path = ""
@@ -142,7 +148,7 @@ func (h *home) recordSharer(directory object.Path, worker peer.Worker) *memberRe
 		h.unchecked.push(records[index])
 		h.recordBytes += countDirectoryBytes(directory)
 	}
-	records[index].recordedAt = h.network.Now()
+	records[index].recordedAt, records[index].checkInterval = h.network.Now(), 0
 	return records[index]
 }
 
@@ -175,8 +181,10 @@ func (h *home) checkRecord(record *memberRecord) (isRemoved bool) {
 	case record.isDue:
 	case departedAt == 0 && record.directory == anyDirectory:
 		h.splitMergedRecord(record)
+	case departedAt == 0 && record.skippedCount+1 < record.checkInterval:
+		record.skippedCount++
 	case departedAt == 0:
-		record.isDue, h.due = true, append(h.due, record)
+		record.isDue, record.skippedCount, h.due = true, 0, append(h.due, record)
 		if len(h.due) == 1 {
 			h.network.AfterFunc(h.timing.Lead, h.queryDueRecords)
 		}
@@ -213,6 +221,7 @@ func (h *home) checkOldestRecord() {
 	if len(h.unchecked.items) <= h.config.PageSize {
 		return
 	}
+	h.unchecked.items[0].value.checkInterval = 0
 	h.unchecked.expireOldest()
 	if !h.queriesEarly {
 		h.queriesEarly = true
@@ -266,8 +275,11 @@ func (h *home) reconcileRecords(records []*memberRecord, report *reportReply, as
 		switch views, isShared := reported[record.directory]; {
 		case record.isRemoved:
 		case record.recordedAt > askedAt:
-		case isShared:
-			record.views = views
+		case isShared && len(views) > 0: // Each new sharer would watch a view that is gone.
+			record.views, record.checkInterval = views, 0
+		case isShared: // A directory with few sharers is cheap to check.
+			limit := uint8(min(len(h.directories[record.directory]), maxCheckInterval))
+			record.views, record.checkInterval = nil, min(max(2*record.checkInterval, 1), limit)
 		default:
 			h.network.CountEvent("sharer_forgotten")
 			h.removeRecord(record)
