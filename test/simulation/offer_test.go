@@ -19,6 +19,28 @@ func (s *peakScript) limitListRate(getPageTime func(*worker) time.Duration) {
 	s.addLinkFault(fault)
 }
 
+// waitForLoad returns the seconds until under 1% of the requests read the store, or 40.
+func (s *peakScript) waitForLoad() (seconds int) {
+	for seconds = 1; s.measureRequests("cold start", time.Second).headCount > 0.01 && seconds < 40; seconds++ {
+	}
+	return seconds
+}
+
+// Each worker has about as long a load as at full size, so its first views are old enough for a refresh before its last are listed.
+func TestPeakColdStartSpendsItsListsOnNewPages(t *testing.T) {
+	s := startSizedPeakScript(t, 3, 5000)
+	s.config.listLatency = s.config.storeLatency
+	s.limitListRate(func(*worker) time.Duration { return time.Second / 450 })
+	for _, w := range s.workers {
+		w.busyCPUShare = 0.7 // as on the machines of that run
+	}
+	seconds := s.waitForLoad()
+	listsPerPage := float64(s.traffic.storeRequests[storeList]) / float64(len(s.files)/peakPageSize)
+	if t.Logf("loaded after %d s, with %.2f LISTs per page", seconds, listsPerPage); listsPerPage > 1.3 {
+		t.Error("expected at most 1.3")
+	}
+}
+
 // One of eight workers lists at a third of the others' rate. With an equal share it would take 20 s, and they under 7 s.
 func TestPeakColdStartGivesASlowWorkerFewerViews(t *testing.T) {
 	s := startSizedPeakScript(t, 8, 2000)
@@ -30,10 +52,7 @@ func TestPeakColdStartGivesASlowWorkerFewerViews(t *testing.T) {
 		}
 		return time.Second / 300
 	})
-	seconds := 1
-	for s.measureRequests("cold start", time.Second).headCount > 0.01 && seconds < 40 {
-		seconds++
-	}
+	seconds := s.waitForLoad()
 	var totalBytes int64
 	for _, w := range s.workers {
 		totalBytes += w.process.node.Coherence.GetStats().ViewBytes

@@ -55,6 +55,10 @@ func (vs *viewServer) levelRefreshes() {
 	if l.isRunning = len(l.queue) > 0 && vs.heldPageCount >= policy.MinLeveledPageCount; !l.isRunning {
 		return
 	}
+	if vs.backlog.IsLong() { // A first listing ends a thousand misses, and an early refresh none.
+		vs.network.AfterFunc(vs.timing.Margin, vs.levelRefreshes)
+		return
+	}
 	var first *view
 	refreshes, pageCount := make([]policy.DueRefresh, 0, len(l.queue)), 0
 	for _, queued := range l.queue {

@@ -18,7 +18,7 @@ func (vs *viewServer) handleOpen(from peer.Worker, request *OpenRequest, reply f
 	}
 	current, isOpen := vs.network.Ring, vs.viewsByStart[viewStart{request.Query, request.Start, request.Kind}] != nil
 	mayOffer := request.isBulk() && request.IsPrefetched && request.OwnerBacklog == 0 && !isOpen
-	if !mayOffer || !vs.backlog.ShouldOffer() || current == nil || len(current.Members) == 1 {
+	if !mayOffer || !vs.backlog.IsLong() || current == nil || len(current.Members) == 1 {
 		vs.serveOpen(from, request, reply)
 		return
 	}

@@ -10,16 +10,20 @@ import (
 // This file decides how far the LISTs of new views run in parallel, above all in a cold start.
 
 // A saturated view server lists up to maxJoinFactor subranges as one, by one more for each parallelSubrangeCount in progress.
-const maxJoinFactor, parallelSubrangeCount = 4, 16
+// One that is halfway to saturation does so for each queuedSubrangeCount, which is twice the LISTs that a large ring's worker first sends at once.
+const maxJoinFactor, parallelSubrangeCount, queuedSubrangeCount = 4, 16, 128
 
 // SelectJoinFactor returns how many subranges of a new view are listed as one. The last page of each is half wasted, which
 // buys nothing while the worker's LISTs already wait for a processor, or for longer than the joined subrange takes.
 // backlogPageCount is their wait for the store, in latencies of a page.
 func (p *Planner[Server]) SelectJoinFactor(backlogPageCount, idleCPUShare float64) int {
-	if !isSaturated(backlogPageCount, idleCPUShare) {
-		return 1
+	switch {
+	case isSaturated(backlogPageCount, idleCPUShare):
+		return min(1+p.openingSubrangeCount/parallelSubrangeCount, maxJoinFactor)
+	case isSaturated(2*backlogPageCount, idleCPUShare/2):
+		return min(1+p.openingSubrangeCount/queuedSubrangeCount, maxJoinFactor)
 	}
-	return min(1+p.openingSubrangeCount/parallelSubrangeCount, maxJoinFactor)
+	return 1
 }
 
 func isSaturated(backlogPageCount, idleCPUShare float64) bool {
@@ -62,8 +66,8 @@ type ListingBacklog struct {
 	listedPages policy.DecayingSum
 }
 
-// minOfferingPageCount is the backlog from which a server offers new views to another. It is about two views of a large ring.
-const minOfferingPageCount = 8 * policy.MaxViewPages
+// minLongPageCount is about two views of a large ring.
+const minLongPageCount = 8 * policy.MaxViewPages
 
 // Add records a new view of pageCount pages.
 func (b *ListingBacklog) Add(pageCount int) { b.pageCount += pageCount }
@@ -74,11 +78,11 @@ func (b *ListingBacklog) Remove(pageCount int, timing *policy.Timing, now clock.
 	b.listedPages.Add(float64(pageCount), now, timing.Lead)
 }
 
-// ShouldOffer reports whether the backlog is worth a call to another member for each new view.
-func (b *ListingBacklog) ShouldOffer() bool { return b.pageCount >= minOfferingPageCount }
+// IsLong reports whether the backlog is worth a call to another member for each new view, and a pause of the early refreshes.
+func (b *ListingBacklog) IsLong() bool { return b.pageCount >= minLongPageCount }
 
 // EstimateDuration returns how long the backlog and pageCount more would take at the recent rate. Servers that have yet to
 // finish a view are compared by their pages.
 func (b *ListingBacklog) EstimateDuration(pageCount int, timing *policy.Timing, now clock.Time) time.Duration {
-	return time.Duration(float64(timing.Lead) * float64(b.pageCount+pageCount) / (b.listedPages.Get(now, timing.Lead) + minOfferingPageCount))
+	return time.Duration(float64(timing.Lead) * float64(b.pageCount+pageCount) / (b.listedPages.Get(now, timing.Lead) + minLongPageCount))
 }

@@ -161,6 +161,16 @@ func TestSubrangesAreJoinedOnlyWhileManyWait(t *testing.T) {
 	}
 }
 
+func TestLongQueueOfSubrangesIsJoinedHalfwayToSaturation(t *testing.T) {
+	planner := NewPlanner[int](timing)
+	for count := range 2 * maxJoinFactor {
+		if factor, expected := planner.SelectJoinFactor(0, 0.3), min(count+1, maxJoinFactor); factor != expected {
+			t.Errorf("with %d subranges in progress the factor is %d, expected %d", count*queuedSubrangeCount, factor, expected)
+		}
+		planner.StartOpening(queuedSubrangeCount)
+	}
+}
+
 func TestIdleProcessorsWidenTheWindowOfALongPassButNotItsPace(t *testing.T) {
 	const longPassCount = 320 * policy.PartitionWindow
 	batch := newFullBatch(100)
