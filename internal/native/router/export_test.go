@@ -33,3 +33,6 @@ func (r *Router) CountAvailableHedges() int { return int(maxHedgeDebt-r.hedgeDeb
 
 // PollRing asks for the ring as the router does once per RingPollInterval.
 func (r *Router) PollRing() { r.refreshRing(false, 0) }
+
+// IsRingWatched reports whether enough members hold a watch of the router's ring.
+func (r *Router) IsRingWatched() bool { return r.table.Load().isWatched() }

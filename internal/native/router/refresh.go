@@ -111,8 +111,8 @@ func (r *Router) refreshRing(shouldWatch bool, faultDuration time.Duration) {
 		r.isStrictKey.Store(update.IsStrictKey)
 		r.expireDepartures()
 		r.applyUpdate(known, &update, true)
-		if shouldWatch && len(update.Members) == 0 && update.Epoch == known.Epoch {
-			r.watchRing(known, source)
+		if current := r.table.Load(); shouldWatch && update.Epoch == current.Epoch && (len(update.Members) == 0 || current != known) {
+			r.followRing(source)
 		}
 	case errors.Is(err, rpc.ErrOverloaded):
 	case int(r.failedQueryCount.Add(1)) >= min(refreshSourceCount, len(known.targets)) && r.table.Load() == known:
@@ -137,6 +137,18 @@ func (t *table) isWatchedBy(member *target) bool {
 		}
 	}
 	return false
+}
+
+// followRing watches one ring after another at source, until one lasts for a whole watch. A large fault takes several epochs, and
+// a random member would then be silent too often, at a pause of up to maxRepeatDelay each.
+func (r *Router) followRing(source *target) {
+	for known := r.table.Load(); slices.Contains(known.targets, source) && !r.isMember(); {
+		r.watchRing(known, source)
+		previous := known
+		if known = r.table.Load(); known == previous {
+			return
+		}
+	}
 }
 
 // watchRing has source hold a watch of known, unless it or enough other members do.

@@ -99,3 +99,34 @@ func TestRingPollUsesAnOpenConnection(t *testing.T) {
 		}
 	}
 }
+
+func TestWatchesContinueAfterARingChange(t *testing.T) {
+	t.Parallel()
+	var relays []*router.Router
+	cluster := nativetest.Start(t, 2, func(worker *nativetest.Worker, config *native.ServerConfig) {
+		relay := newLocalRouter(t, worker)
+		relays, config.Relay = append(relays, relay), relay
+	})
+	publishEpoch := func() {
+		editRing(cluster, func(document *ring.Document) { document.Epoch++ })
+		for _, relay := range relays {
+			relay.SetRing(cluster.Ring())
+		}
+	}
+	publishEpoch()
+	routes := dialCluster(t, cluster, router.Config{RingPollInterval: time.Hour})
+	// An attempt fails if a slow machine lets a watch end first. The router has no other reason to ask for the ring.
+	waitUntil(t, "the router has followed five epochs", func() bool {
+		routes.RequestRefresh()
+		for range 5 {
+			deadline := time.Now().Add(native.RingWatchTimeout)
+			for routes.Ring().Epoch != cluster.Ring().Epoch || !routes.IsRingWatched() {
+				if time.Sleep(time.Millisecond); time.Now().After(deadline) {
+					return false
+				}
+			}
+			publishEpoch()
+		}
+		return true
+	})
+}
