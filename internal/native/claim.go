@@ -9,6 +9,17 @@ import (
 // ClaimDirectoryCall takes a ClaimRequest, and returns whether its token has the claim.
 const ClaimDirectoryCall = "claim-directory"
 
+// ClaimCreationCall takes a ClaimRequest whose Directory is the path of a file that a mount has created with O_EXCL and not yet stored.
+// It returns a CreationClaimResult. Only the path's owner knows of that claim, so a new owner lacks it until the next renewal.
+const ClaimCreationCall = "claim-creation"
+
+// CreationClaimResult is the response of ClaimCreationCall.
+type CreationClaimResult struct {
+	IsHeld bool
+	// HadOtherHolder says that another token has the claim, or had it last, and so can have stored the file.
+	HadOtherHolder bool
+}
+
 const (
 	// ClaimValidity is how long after the start of a successful call its sender may act on the claim.
 	ClaimValidity = 10 * time.Second
@@ -35,7 +46,7 @@ const (
 // or has a SQLite database of that name open in WAL mode.
 type ClaimRequest struct {
 	Directory object.Path
-	// Token is random, and is not reused after its release.
+	// Token is random. ClaimDirectoryCall needs a new one after a release.
 	Token  string
 	Action ClaimAction
 }

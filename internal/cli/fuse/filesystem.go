@@ -49,6 +49,8 @@ type fileSystem struct {
 	sampledStats      sampledStats
 	canMapDirectFiles bool
 	processes         processTable
+	// creationToken is that of all claims on creations, so that one whose release has failed does not refuse this mount.
+	creationToken string
 
 	nodes        *nodeTable
 	paths        *pathTable

@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -66,6 +67,7 @@ func Serve(ctx context.Context, config Config, onMounted func()) (err error) {
 		owner:          *gofuse.CurrentOwner(),
 		directoryTimes: newDirectoryTimes(),
 		processes:      newProcessTable(),
+		creationToken:  rand.Text(),
 		nodes:          nodes,
 		paths:          paths,
 		history:        readhistory.New(),

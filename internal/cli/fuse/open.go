@@ -66,8 +66,14 @@ func (f *fileSystem) createFile(path object.Path, in *gofuse.CreateIn, out *gofu
 	p, unlock := f.paths.lock(path)
 	defer unlock()
 	s := p.getCurrentFileLocked(object.Fingerprint{})
-	if in.Flags&syscall.O_EXCL != 0 && s.hasWriter() {
-		return syscall.EEXIST
+	if in.Flags&syscall.O_EXCL != 0 {
+		if s.hasWriter() {
+			return syscall.EEXIST
+		}
+		p.releaseCreationClaimLocked() // getCurrentFileLocked can have detached the file of an earlier claim.
+		if err := f.claimCreationLocked(p); err != nil {
+			return err
+		}
 	}
 	s.isImmutable.Store(isImmutable)
 	f.paths.retain(p)

@@ -30,6 +30,8 @@ type openPath struct {
 	// unless the path has got another by then.
 	orphanedFile *sharedFile
 	renames      renameChain
+	// creationClaim is nil unless file was created with O_EXCL and is not stored.
+	creationClaim *creationClaim
 
 	// path is empty after an unlink. It changes under both mu and pathTable.mu.
 	path object.Path
@@ -83,7 +85,7 @@ func (v *visibleFile) isCurrent(version object.Fingerprint) bool {
 	return v != nil && v.etag == version.ETag && !v.needsExactBase
 }
 
-// unlock publishes the state of the file to lookups, and unlocks p.mu.
+// unlock publishes the state of the file to lookups and to its claim, and unlocks p.mu.
 func (p *openPath) unlock() {
 	p.unlinkOriginsLocked()
 	var visible *visibleFile
@@ -91,6 +93,7 @@ func (p *openPath) unlock() {
 		visible = &visibleFile{p.file, p.file.base.ETag, p.file.needsExactBase(), p.file.pages.isMapped()}
 	}
 	p.visible.Store(visible)
+	p.releaseCreationClaimLocked()
 	p.mu.Unlock()
 }
 

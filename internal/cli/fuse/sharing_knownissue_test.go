@@ -27,7 +27,6 @@ func TestKnownIssuesOfSharing(t *testing.T) {
 		return
 	}
 	f := startCluster(t).startMount()
-	f.runInDirectory("exclusive-create", testExclusiveCreateOnTwoMounts)
 	f.runInDirectory("lock-on-two-mounts", testLockOnTwoMounts)
 	f.runInDirectory("inner-mount", testInnerMountOutlivesItsDirectory)
 	f.runInDirectory("emptied-directory", testEmptiedDirectoryOnAnotherMount)
@@ -38,20 +37,23 @@ func TestKnownIssuesOfSharing(t *testing.T) {
 	f.runInDirectory("read-during-upload", testReadDuringUpload)
 	f.runInDirectory("queued-creates", testQueuedCreates)
 	f.runInDirectory("other-user", testCopyByOtherUser)
+	f.runInDirectory("exclusive-create-after-restart", testExclusiveCreateAcrossWorkerRestart)
 }
 
-// Every lock file has this life cycle, such as git's index.lock.
-func testExclusiveCreateOnTwoMounts(f fixture) {
-	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
-	other, first := f.startOwnMount(), f.open("index.lock", flags)
-	f.write(first, "first")
-	second, err := os.OpenFile(other.getPath("index.lock"), flags, 0o644)
-	if err == nil {
-		f.write(second, "second")
-		err = errors.Join(second.Close(), os.Rename(other.getPath("index.lock"), other.getPath("index")))
+// A paused mount sends no renewal, so the new owner of the path does not learn of its claim.
+func testExclusiveCreateAcrossWorkerRestart(f fixture) {
+	f, other := f.startOwnMount(), f.startOwnMount()
+	creator := f.newAgent()
+	descriptor := f.openInAgent(creator, "index.lock", exclusiveFlags)
+	f.mount.Pause()
+	defer f.mount.Resume()
+	for _, worker := range f.cluster.Workers {
+		f.check(worker.Restart(f.Context()))
 	}
-	err = errors.Join(err, first.Close())
-	knownissue.Check(f.T, errors.Is(err, fs.ErrExist), "one of two overlapping creates with O_EXCL gets EEXIST")
+	err := other.replaceThroughLockFile("index")
+	f.mount.Resume()
+	isRefused := errors.Is(err, fs.ErrExist) || f.callAgent(creator, systemCall{Operation: "close", Descriptor: descriptor}).Errno != 0
+	knownissue.Check(f.T, isRefused, "one of two creates with O_EXCL that overlap a restart of the path's owner fails")
 }
 
 func testLockOnTwoMounts(f fixture) {

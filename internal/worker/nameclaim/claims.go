@@ -1,5 +1,6 @@
 // Package nameclaim serves native.ClaimDirectoryCall. A claim is an object under the control prefix that only conditional
-// PUTs write, so any worker can serve it, and no restart or takeover gives it to two tokens.
+// PUTs write, so any worker can serve it, and no restart or takeover gives it to two tokens. It also serves
+// native.ClaimCreationCall, whose claims are only in memory.
 package nameclaim
 
 import (
@@ -56,8 +57,9 @@ type Claims struct {
 	Control object.Path
 }
 
-// Register adds the call of c to server.
+// Register adds the calls of the package to server.
 func (c Claims) Register(server *native.Server) {
+	newCreationClaims().register(server)
 	native.RegisterMethod(server, native.ClaimDirectoryCall, auth.Read, func(ctx context.Context, caller *auth.Key, request native.ClaimRequest) (bool, error) {
 		if err := native.AuthorizePrefix(caller, auth.Write, request.Directory); err != nil {
 			return false, err
@@ -66,9 +68,16 @@ func (c Claims) Register(server *native.Server) {
 	})
 }
 
+func checkToken(token string) error {
+	if length := len(token); length == 0 || length > native.MaxClaimTokenLength {
+		return object.ErrInvalidArgument.Withf("token has %d bytes, expected 1 to %d", length, native.MaxClaimTokenLength)
+	}
+	return nil
+}
+
 func (c Claims) serveRequest(ctx context.Context, request native.ClaimRequest) (isHeld bool, err error) {
-	if length := len(request.Token); length == 0 || length > native.MaxClaimTokenLength {
-		return false, object.ErrInvalidArgument.Withf("token has %d bytes, expected 1 to %d", length, native.MaxClaimTokenLength)
+	if err := checkToken(request.Token); err != nil {
+		return false, err
 	}
 	path := c.Control + object.Path(fmt.Sprintf("%s%x", object.ClaimPrefix, sha256.Sum256([]byte(request.Directory))))
 	if request.Action == native.ClaimAcquire {
