@@ -15,3 +15,15 @@ advance the time for good. It holds the new ETag and the first Last-Modified see
 **Limits.** Other mounts, and this one after a restart, still see a newer time. Another client's write of the same bytes counts as this mount's if it precedes the next `stat` of the directory.
 
 **Tests.** `TestOwnAppendLeavesDirectoryTime`, and `TestNamespace/directory-times`, which has its overwrite and append after the reference `stat` again. Both failed without the fix.
+
+## Other mounts
+
+Open: `TestKnownIssuesOfDirectoryTimes/append-elsewhere`. A listing is the same whether a file was changed in place, which leaves the time of its directory, or was deleted and written anew, which must advance it.
+
+**Failed attempt.** In a trial build, an append stored the file's earlier time and the hash of its path in its append ID, and a directory's `stat` read that with a HEAD of each file that would date it. The marked test held. I did not keep it:
+
+- `find` in 20 directories of one file sent 50 HEADs instead of 20, where `TestWritePath` allows one for each. The first `stat` of 100 such directories took 12.5, 12.1 and 11.9 s instead of 9.3, 9.7 and 10.1 s,
+  in alternating runs on three busy cores. Every walk of a dataset would pay that, since `isdir` and `opendir` call `stat`.
+- It covers only a mount's appends. An overwrite, a [late close](late-close-makes-old-checkpoint-newest.md) and every other client's change still advance the time, so a rotation by time stays unsafe.
+
+By reading, dating a directory by its oldest file needs no request, but brings back [the loss of a rewritten checkpoint](rewritten-directory-kept-its-time.md) that keeps one old file.
