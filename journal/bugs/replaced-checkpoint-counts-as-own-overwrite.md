@@ -9,4 +9,4 @@ Lost data. Release 0.2.0 does not have it. Found by the tester of the directory 
 **Fix.** The end of the upload bounds it, by the host's clock, which costs no request. If that clock lags, the mount's own overwrite can advance the time, as it does on other mounts.
 If it leads, or within the upload's last second, another client's equal bytes can still count as the mount's own.
 
-**Test.** `TestKnownIssuesOfOwnWrites/replacement-after-own-overwrite` was the tester's marked test, and is now an assertion.
+**Test.** `TestOwnWrites/replacement-after-own-overwrite` was the tester's marked test, and is now an assertion.
