@@ -21,7 +21,7 @@ and the move asks for that mark after it has found the source absent. It then re
 
 **Cause.** A failed precondition counted as an overwrite after the rename. The same follows another rename and a new write.
 
-**Fix.** The rename of a file succeeds only if it has deleted the version that it copied. Otherwise it fails with `EBUSY`, and both the copy and the new version stay.
+**Fix.** The rename of a file succeeds only if it has deleted the version that it copied. Otherwise it fails with `EIO`, and both the copy and the new version stay. My first choice, `EBUSY`, would have told callers such as `verify` that nothing was stored.
 Moving the new version too would also give a valid order, but it would overwrite the copy, which can be the only one of the first version.
 
 **Cost.** A rename that races with an overwrite of its source now fails, although its destination has the earlier version.

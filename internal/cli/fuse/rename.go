@@ -76,7 +76,7 @@ func (f *fileSystem) renameFile(source, destination object.Path, callerID uint32
 	}
 	if err == nil && !results[0].IsSourceDeleted {
 		f.Logger.Warn("another client has written the source of a rename, whose copy stays", "path", source, "destination", destination)
-		return syscall.EBUSY
+		return syscall.EIO // Callers take EBUSY to mean that the destination is unchanged.
 	}
 	return err
 }

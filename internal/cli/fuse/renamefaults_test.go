@@ -135,7 +135,7 @@ func testTwoRenamesOfRewrittenSource(f fixture) {
 	f.check(syscall.Rename(other.getPath("job"), other.getPath("second")))
 	f.put("job", []byte("2"))
 	f.check(f.control.RemoveFault(f.Context(), holdID))
-	f.checkError(<-result, syscall.EBUSY)
+	f.checkError(<-result, syscall.EIO)
 	f.checkStored("job", "2")
 	f.checkStored("second", "1")
 }
