@@ -154,6 +154,17 @@ func (a *arena) keepSmallPagesLocked(offset, length int) {
 	}
 }
 
+// markUnallocatedPagesLocked precedes a hole that ends at holeEnd, and writes to the pages after it that the next extents take.
+// The kernel frees the pages with only zeros when it splits a huge page, and each then costs a fault and a flush of all TLBs.
+func (a *arena) markUnallocatedPagesLocked(holeEnd int) {
+	if (holeEnd-1)/a.chunkSize != a.openChunk {
+		return
+	}
+	for offset := a.openChunk*a.chunkSize + a.openLength; offset < alignTo(holeEnd, hugePageSize); offset += pageSize {
+		a.bytes[offset] = 1
+	}
+}
+
 // truncate returns the pages of e after its first size bytes to the kernel. size is a multiple of pageSize.
 func (a *arena) truncate(e *extent, size int) {
 	if size >= e.residentSize {
@@ -162,6 +173,7 @@ func (a *arena) truncate(e *extent, size int) {
 	isDense := e.offset < a.getDenseSize()
 	if isDense {
 		a.mutex.Lock()
+		a.markUnallocatedPagesLocked(e.offset + e.residentSize)
 		a.keepSmallPagesLocked(e.offset+size, e.residentSize-size)
 		a.mutex.Unlock()
 	}
