@@ -41,6 +41,15 @@ def _encode_pairs(pairs: Iterable[tuple[str, str]]) -> list[bytes]:
     return [encode_path(path) for pair in pairs for path in pair]
 
 
+def _receive_entries(session: Session, prefix: str) -> Iterator[Entry]:
+    prefix_field = encode_prefix(prefix)
+    bucket = decode_text(prefix_field[: prefix_field.index(b"/") + 1])
+    with session:
+        while fields := session.receive_fields(prefix):
+            for key, version in zip(fields[::2], fields[1::2], strict=True):
+                yield Entry(bucket + decode_text(key), decode_version(version) if version else None)
+
+
 class Client:
     """A client of a cluster. It caches nothing, is thread-safe, and can be forked and pickled.
 
@@ -190,29 +199,26 @@ class Client:
         """Yield, in byte order, at most `limit` entries whose path starts with `prefix`."""
         if limit is not None and limit < 1:
             raise ValueError(f"limit is {limit}, expected at least 1")
-        prefix_field = encode_prefix(prefix)
-        bucket = decode_text(prefix_field[: prefix_field.index(b"/") + 1])
-        with self._sidecar.acquire_session() as session:
-            session.send_request(
-                [*_encode_operation(b"list", strict), prefix_field, encode_text(delimiter), b"%d" % (limit or 0)]
-            )
-            while fields := session.receive_fields(prefix):
-                for key, version in zip(fields[::2], fields[1::2], strict=True):
-                    yield Entry(bucket + decode_text(key), decode_version(version) if version else None)
+        yield from _receive_entries(self._send_listing(prefix, delimiter, limit, strict=strict), prefix)
+
+    def _send_listing(self, prefix: str, delimiter: str, limit: int | None, *, strict: bool = False) -> Session:
+        arguments = [encode_prefix(prefix), encode_text(delimiter), b"%d" % (limit or 0)]
+        session = self._sidecar.acquire_session()
+        session.send_request([*_encode_operation(b"list", strict), *arguments])
+        return session
+
+    def _list_directories(self, paths: Iterable[str], limit: int | None = None) -> Iterator[tuple[str, list[Entry]]]:
+        """Yield each path with its children, from concurrent listings. This uses no thread: none can start at exit."""
+        for batch in split_batches(paths, _LIST_CONCURRENCY):
+            sessions = [self._send_listing(path + "/", "/", limit) for path in batch]
+            listings: list[list[Entry]] = [[] for _ in batch]
+            for path, session, entries in zip(batch, sessions, listings, strict=True):
+                with contextlib.suppress(FileNotFoundError):
+                    entries += _receive_entries(session, path + "/")
+            yield from zip(batch, listings, strict=True)
 
     def _find_nonempty_directories(self, paths: Iterable[str]) -> Iterator[str]:
-        """Yield each path that has an entry under it. This uses no thread, because none can start at exit."""
-        for batch in split_batches(paths, _LIST_CONCURRENCY):
-            sessions = [self._sidecar.acquire_session() for _ in batch]
-            for path, session in zip(batch, sessions, strict=True):
-                session.send_request([b"list", encode_path(path + "/"), b"/", b"1"])
-            for path, session in zip(batch, sessions, strict=True):
-                has_entry = False
-                with contextlib.suppress(FileNotFoundError), session:
-                    while session.receive_fields(path):
-                        has_entry = True
-                if has_entry:
-                    yield path
+        return (path for path, entries in self._list_directories(paths, limit=1) if entries)
 
     def list_buckets(self) -> list[str]:
         """Return the buckets in which the access key has a grant."""

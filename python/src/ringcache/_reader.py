@@ -1,5 +1,6 @@
 """The file object for reading one version."""
 
+import collections
 import errno
 import io
 import os
@@ -17,6 +18,9 @@ if TYPE_CHECKING:
 
 _READ_BUFFER_SIZE = 64 << 10
 _LONG_READ_SIZE = 8 << 20
+# A BufferedReader drops its buffer at most seeks, and the reader of an archive seeks between its index and its members.
+# So a file keeps its last short responses (journal/python-small-requests.md).
+_KEPT_RESPONSE_COUNT, _MAX_KEPT_RESPONSE_SIZE = 4, 2 * _READ_BUFFER_SIZE
 
 
 class _RawReader(io.RawIOBase):
@@ -26,6 +30,7 @@ class _RawReader(io.RawIOBase):
         self._session: Session | None = None  # has the bytes from _offset to _response_end
         self._response_end = 0
         self._first_read_end: int | None = None  # of the first read since the last seek, or the last long one
+        self._kept_responses: collections.deque[tuple[int, bytes]] = collections.deque(maxlen=_KEPT_RESPONSE_COUNT)
         self.expected_end = 0  # of the caller's read, which a BufferedReader divides and rounds up
         self.fills_new_memory = False
 
@@ -58,14 +63,24 @@ class _RawReader(io.RawIOBase):
         if self.fills_new_memory:
             advise_huge_pages(remaining)
         while remaining:
-            remaining = remaining[self._read_from_response(remaining) :]
+            remaining = remaining[self._read_kept_bytes(remaining) or self._read_from_response(remaining) :]
             if self._session is None and self._offset >= self.expected_end:
                 break
         return self._offset - start
 
+    def _read_kept_bytes(self, buffer: memoryview) -> int:
+        for start, data in self._kept_responses if self._session is None else ():
+            if start <= self._offset < start + len(data):
+                kept = memoryview(data)[self._offset - start :][: len(buffer)]
+                buffer[: len(kept)] = kept
+                self._offset += len(kept)
+                return len(kept)
+        return 0
+
     def _read_from_response(self, buffer: memoryview) -> int:
+        starts_response = False
         if self._session is None or self._session.is_closed:
-            self._session = self._request_bytes(len(buffer))
+            self._session, starts_response = self._request_bytes(len(buffer)), True
         size = min(len(buffer), self._response_end - self._offset)
         self._session.receive_chunks(buffer[:size], self._path)
         self._offset += size
@@ -73,6 +88,8 @@ class _RawReader(io.RawIOBase):
             session, self._session = self._session, None
             with session:
                 session.receive_fields(self._path)
+            if starts_response and size <= _MAX_KEPT_RESPONSE_SIZE:
+                self._kept_responses.append((self._offset - size, bytes(buffer[:size])))
         return size
 
     def _request_bytes(self, length: int) -> Session:

@@ -10,7 +10,7 @@ import itertools
 import os
 import re
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 from fsspec import AbstractFileSystem
@@ -155,13 +155,19 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
             for path, version in zip(paths, versions, strict=True)
         ]
 
-    def _list_children(self, prefix: str) -> Iterator[Entry]:
+    def _describe_children(self, path: str, entries: Iterable[Entry]) -> list[_Info]:
         """No path names the directory between two slashes, so its entries are listed with those of its parent."""
-        for entry in self.client.list_entries(prefix, delimiter="/"):
-            if entry.path == prefix + "/":
-                yield from self._list_children(entry.path)
-            else:
-                yield entry
+        infos = []
+        for entry in entries:
+            if entry.path == path + "//":
+                infos += self._describe_children(path + "/", self.client.list_entries(entry.path, delimiter="/"))
+            elif entry.path != path + "/":
+                infos.append(_describe_entry(*entry))
+        return infos
+
+    def _list_siblings(self, paths: Iterable[str]) -> Iterator[tuple[str, list[_Info]]]:
+        for path, entries in self.client._list_directories(paths):
+            yield path, self._describe_children(path, entries)
 
     def ls(self, path: str, detail: bool = True, **_: Any) -> list[Any]:
         path, is_url = self._strip_protocol(path), "://" in str(path)
@@ -169,8 +175,8 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
         record_listing(path if is_url else None)
         if not path:
             infos = [_describe_entry(bucket, None) for bucket in self.client.list_buckets()]
-        elif entries := list(self._list_children(path + "/")):
-            infos = [_describe_entry(*entry) for entry in entries if entry.path.rstrip("/") != path]
+        elif entries := list(self.client.list_entries(path + "/", delimiter="/")):
+            infos = self._describe_children(path, entries)
         else:
             infos = [_describe_entry(path, self.client.stat(path))] if "/" in path else []
         return infos if detail else [info["name"] for info in infos]
@@ -181,10 +187,10 @@ class RingcacheFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def find(
         self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **_: Any
     ) -> Any:
-        """Without `maxdepth`, this takes one flat listing instead of one listing per directory."""
+        """Without `maxdepth`, this takes one flat listing. With it, sibling directories are listed concurrently."""
         path = self._strip_protocol(path)
         if maxdepth is not None or not path:
-            return super().find(path, maxdepth, withdirs, detail)
+            return super().find(path, maxdepth, withdirs, detail, list_siblings=self._list_siblings)
         infos: dict[str, _Info] = {}
         with contextlib.suppress(FileNotFoundError):
             for name, version in self.client.list_entries(path + "/"):
