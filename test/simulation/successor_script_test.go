@@ -163,6 +163,44 @@ func TestScriptListingsWaitForAReopeningThroughTwoRemovals(t *testing.T) {
 	s.expectOneReopening(calls...)
 }
 
+// The replacement's first round waits for a sharer that departs, so all of it conflicts (R9).
+func TestScriptReplacementIsListedAgainAfterADepartureDuringItsRound(t *testing.T) {
+	s := newSuccessorScript(t)
+	s.finish(s.startListings()...)
+	s.listWithHints(10 * time.Second)
+	successor := s.servers[1]
+	release := s.holdFirst(matchResponse(storeList))
+	s.crashAndSettle(s.servers[0])
+	s.wait(time.Second)
+	s.crash(false, s.servers[2])
+	s.waitUntilSettledWithout(s.servers[0], s.servers[2])
+	release()
+	s.wait(time.Second)
+	s.finish(s.startAt(successor, s.newFirstPage(newQuery(s.directories[0], "/")).withRouting(object.ViaViewServer)))
+}
+
+// Range sync opens no view where one is being replaced, so the misses there would only cost its coordinator's time.
+func TestScriptMissesInAnOrphanedViewAreNotReported(t *testing.T) {
+	s := newSuccessorScript(t)
+	s.finish(s.startListings()...)
+	s.wait(5 * time.Second)
+	s.applyEffect(effectDrop, matchStoreOperation(storeList, s.servers[1]))
+	s.crashAndSettle(s.servers[0])
+	reportCount := 0
+	s.applyEffect(effectDrop, func(message *transit) bool {
+		if matchMethod("misses")(message) {
+			reportCount++
+		}
+		return false
+	})
+	headCount := s.traffic.storeRequests[storeHead]
+	s.stat(s.store.getKeysUnder(tablePrefix)...)
+	s.wait(time.Second)
+	if headCount = s.traffic.storeRequests[storeHead] - headCount; headCount == 0 || reportCount > 0 {
+		t.Errorf("%d HEADs caused %d reports of misses, expected some HEADs and no report", headCount, reportCount)
+	}
+}
+
 // The view server is silent and still a member while the removal of another worker is not settled.
 func TestScriptListingsOfASilentViewServerGetNoHedge(t *testing.T) {
 	s := newSuccessorScript(t)

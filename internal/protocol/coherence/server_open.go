@@ -2,7 +2,6 @@ package coherence
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
@@ -124,7 +123,7 @@ func (vs *viewServer) serveOpen(from peer.Worker, request *OpenRequest, reply fu
 			vs.standbyStates.push(&standbyState{view: v})
 		}
 	case v.update != nil:
-	case vs.timing.Staleness-v.expiresAt.Sub(now) >= vs.getReadAheadLifetime(), slices.Equal(v.dirty, span.Set{v.bounds}):
+	case vs.timing.Staleness-v.expiresAt.Sub(now) >= vs.getReadAheadLifetime(), v.dirty.Covers(v.extent...):
 		vs.refreshView(v, priority)
 	default:
 		reply(vs.describeView(v, 0), nil)
@@ -137,6 +136,11 @@ func (vs *viewServer) serveOpen(from peer.Worker, request *OpenRequest, reply fu
 			vs.serveOpen(from, request, reply)
 		case err != nil:
 			reply(nil, err)
+		case request.IsReplacement && !v.isRefreshed && v.dirty.Covers(v.extent...):
+			// A sharer has departed since the LISTs started (R9). The replaced views are revoked, so nothing else has the names.
+			repeated := *request
+			repeated.Sequence = v.Sequence
+			vs.handleOpen(from, &repeated, reply)
 		default:
 			reply(vs.describeView(v, u.requestCount), nil)
 		}
