@@ -35,7 +35,7 @@ Each cluster had 16 cores, so the figures are not comparable with those from fiv
 | LISTs | 847, 837, 929 | 848, 842, 849 | 853, 849, 843 | 848, 849, 846 |
 | Requests to the control location | 327, 325, 323 | 349, 352, 349 | 329, 327, 326 | 358, 360, 356 |
 
-A run has about 190 write-throughs, so their p99 rests on two requests. I did not look for the cause of their higher p50, or of the additional HEADs.
+A run has about 190 write-throughs, so their p99 rests on two requests. Their higher p50 is [a HEAD before each overwrite](overwrite-latency.md).
 
 ## The cause of the additional GETs
 

@@ -35,7 +35,7 @@ A connection's goroutine hands its consumer to the poller when its input is drai
   Waits for the protocol's lock were [overlooked at first](bugs/check-of-the-poller-and-compared-listings.md).
 - **A busy server needs all its cores.** Once the poller has worked 500 µs more than it has waited, it releases the connections that become ready, and takes none for 20 ms. The server then behaves as before.
   Admission still reads the age of a socket's input.
-- **TLS connections are not polled.** A read of `crypto/tls` can write, under a lock that a blocked writer holds. macOS has no poller either.
+- **TLS connections are not polled.** A read of `crypto/tls` can write, under a lock that a blocked writer holds. macOS has no poller either. [They are now](tls-on-the-poller.md).
 
 ## Each change by itself
 

@@ -20,7 +20,7 @@ import (
 
 // listTransport sends LISTs and HEADs on the caller's goroutine. An http.Transport passes each request and response
 // through two more goroutines, and its system calls wake the scheduler's monitor thread. For the steady trickle of a
-// worker's refreshes, those wake-ups cost more than the pages do (journal/cost-of-an-operation.md).
+// worker's refreshes, those wake-ups cost more than the pages do (journal/shared-store-connections.md).
 //
 // Its connections and those of others are one pool: neither dials while the other has an idle connection. So a store that
 // refuses new connections affects all kinds of request alike (journal/bugs/worker-without-store-connections.md).
