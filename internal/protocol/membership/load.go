@@ -48,3 +48,9 @@ func (m *Machine) getWitnessBusyPercent() int64 {
 func (m *Machine) isShortOfCPU() bool {
 	return m.busyPercent > slowFactor*m.getWitnessBusyPercent() && m.cpuPercent < 100
 }
+
+// isRingBusy reports whether this worker is a member whose witnesses are so busy that no worker can be slowFactor times
+// busier. Their work also delays the machine's network and timers.
+func (m *Machine) isRingBusy() bool {
+	return m.phase == PhaseMember && slowFactor*m.getWitnessBusyPercent() >= 100
+}

@@ -12,5 +12,7 @@ var slownessMutations = []mutation{
 	removeRule("Slowness: a recovery outlasts that of the witnesses", membershipDirectory+"heartbeat.go", "slices.Max(m.busyPercents[:])", "m.busyPercent"),
 	removeRule("Slowness: an unexplained backlog counts", membershipDirectory+"slowness.go", "isShortOfCPU := m.isShortOfCPU()", "isShortOfCPU := false"),
 	removeRule("Slowness: a saturated worker delays its own timers", membershipDirectory+"slowness.go", "m.busyPercent >= saturatedPercent || ", ""),
+	removeRule("Slowness: long round trips do not count during a recovery", membershipDirectory+"slowness.go", "m.isRingBusy() || ", ""),
+	removeRule("Slowness: a recovery does not excuse a joiner", membershipDirectory+"load.go", "m.phase == PhaseMember && ", ""),
 	removeRule("Slowness: slow workers share an epoch", membershipDirectory+"coordinator.go", "drainableCount-1", "0"),
 }
