@@ -1,4 +1,4 @@
-# Network jitter hides a stalled worker (open)
+# Network jitter hides a stalled worker (fixed)
 
 **Found by** the [run of 300 workers](../many-machines.md#the-full-rate).
 
@@ -20,7 +20,7 @@ rejoined about 2 s later, and was a member for the last 10 s. The ring served 35
 A worker is paused until its removal, and then stopped for 96 ms of every 101. A twentieth of all messages have the given delay. Each cell has rings of 5 and 56 workers,
 with three seeds each, for 30 s. The simulator has no event queue, so it shows rules 1 and 2.
 
-| Delay | Today: it rejoins within 0.4 s, and leaves after | With `checkRecovery` for every removed worker: it rejoins after |
+| Delay | Before the fix: it rejoins within 0.4 s, and leaves after | With `checkRecovery` for every removed worker: it rejoins after |
 |---|---|---|
 | 0 | 7.3 to 7.4 s | Never |
 | 10 ms | 7.3 to 28.7 s | 15 to 24 s in four runs of six |
@@ -37,6 +37,9 @@ Rule 2 needs no rejoin: it hides a member that was never removed too.
 | A factor of 1 instead of 5 | The stalled worker leaves, but so do members of a ring that is slow as a whole (`TestRingOfSlowWorkersRemovesNobody`) |
 | A joiner waits while its own timers are late, whatever its peers report | Not built. It can keep a ring on a busy machine from regrowing, and does nothing for a member |
 | No grace period after a removal | Not built. A healthy joiner's backlog would keep it out of a large ring for nine minutes |
-| Compare the share of time for which timers are late with the witnesses' share | Not built. The network cannot affect that measure, so it is the one to try next. Heartbeats need a new field |
+| Compare the share of time for which timers are late with the witnesses' share | Chosen. The network cannot affect that measure |
 
-**Tests.** `TestKnownIssueNetworkJitterHidesAStalledWorker` is marked as expected to fail. `TestStalledWorkerThatHasRejoinedIsDrained` covers the first row.
+**Fix.** [A worker leaves when most of its timers are late](../slow-departures.md). One that is removed as failed while over a third are late, and twice its witnesses' share, waits like one that has left as slow.
+A single pause still delays no join.
+
+**Tests.** `TestNetworkJitterDoesNotHideAStalledWorker`, `TestScriptStalledMachineLeavesALargeRing` and `TestScriptWorkerThatIsRemovedDuringAStallStaysOutUntilItsEnd`.
