@@ -45,6 +45,10 @@ ringcache bench faults --workers 54 --worker-cores 0-17 --load-cores 18-23 --fil
 
 **The rate did not gain here.** The old rule needs no help on a network without jitter, and one stalled worker cost this ring about as much as its departure, probably because clients route around it.
 
+Two workers were also stalled together for 16 s, among 54 on three shared cores at 10,000 operations/s, in three runs of the final rules. Both were out after 2.0 to 2.2 s, and neither rejoined.
+They took two epochs, 0.3 to 0.6 s apart, because their offers did not arrive together. The worst five seconds were 94, 72 and 78%, so **two runs missed the goal of 80%.**
+That cluster had little spare CPU time for a ring change. The cause was not traced, and the old build was not run beside it.
+
 In the simulator, 54 workers had a round trip with a p99 of about 55 ms, and a fifth of them were paused a third of the time. Two stalled workers were both out after 1.5 to 1.9 s, in 30 seeds. Under such jitter the old rule kept them.
 This is how many of seven paused workers among 70 left as slow within five minutes. The simulated workers report no CPU time, so the half core protects none of them.
 
