@@ -259,8 +259,9 @@ For 385 s, a generator's result had at most 141 KB, and that of a workers' machi
 The generators' rows are those of the two machines whose light clients started at most a second late. The workers' machines are four of the twelve.
 
 - **Separate clients take 2.6 times the packets, and 1.6 times the workers' CPU time,** because no two requests share a packet or a system call. With 150 peers, the tunnel combines even fewer. So the faults run without them.
-- **A client has two connections to each worker,** once it has listed. A limit of 20,000 files admits 11,808 in all, and by calculation one of 300 workers needs about 2,000 more for its peers than one of 24. So the default is 3,740 clients, and not the 5,100 first guessed.
+- **A client has two connections to each worker,** once it has listed. A limit of 20,000 files admits 11,808 in all, and by calculation one of 300 workers needs about 2,000 more for its peers than one of 24. That allowed 3,740 clients, and not the 5,100 first guessed.
+  Since then, a client whose calls do not overlap needs one connection, and that limit admits 15,904. But in a local rehearsal of 300 light clients, the fullest worker still had two connections for each, and the median worker about one. So the default is 6,375, which fits with two.
 - **Nine of the 14 light processes began late, by up to 49 s.** Each dialed 364 clients in turn, at up to 160 ms each. The probable cause is that `Dial` waits for the seeds that are outside the ring, where two workers were, and each process had twelve seeds.
-  It has three now, and at full size 22 clients. The table shows the delay.
+  It has three now, and at full size 32 clients. The table shows the delay.
 - The zone met a backlog of 2 s, because seven restarts are a larger fault for 24 workers than for 300. `slow` and `rolling` are longer now.
 - The host of one workers' machine took 43 to 58% of its CPU time. All three departures that no fault caused were there. After the zone's loss, the rate was full after 21 s, and for good after 41 s. Meanwhile the fullest worker held 657 of the 1,363 calls in the ring, on average.

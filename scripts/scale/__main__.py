@@ -44,7 +44,7 @@ def parse_arguments() -> argparse.Namespace:
     command.add_argument("--files", type=int, default=2_000_000_000, help="in the working set")
     command.add_argument("--rate", type=int, default=1_200_000, help="operations per second")
     command.add_argument("--callers", type=int, default=30_000, help="concurrent callers of each kind of client")
-    command.add_argument("--light-clients", type=int, default=3740, help="separate clients in the phases clients-N")
+    command.add_argument("--light-clients", type=int, default=6375, help="separate clients in the phases clients-N")
 
     command = add_command("start", "start this machine's emulator and workers", is_on_machine=True)
     command.add_argument("--timeout", type=float, default=60, help="seconds to wait for the store")

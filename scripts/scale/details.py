@@ -8,10 +8,10 @@ from pathlib import Path
 from typing import Any
 
 from markdown import format_table
-from results import EPOCH_MESSAGE, Results, compute_mean, get_percentile, list_percentiles
+from results import EPOCH_MESSAGE, REMOVAL_MESSAGE, Results, compute_mean, get_percentile, list_percentiles
 from table import LISTS, RECALLS, REOPENINGS
 
-MEMBERSHIP_PATTERN = re.compile(r"\bring\b|drain|slow|stall|suspect|leav|remov|witness|worker started")
+CHANGE_MESSAGE, VERDICT_MESSAGE = "changed the ring", "compared this worker with its witnesses"
 # A machine's figures cover the seconds before a line of its log.
 EVIDENCE_SECONDS = 10
 COUNTER_PATTERN = re.compile(r"_(total|sum|count)(\{|$)")
@@ -19,41 +19,52 @@ COUNTER_PATTERN = re.compile(r"_(total|sum|count)(\{|$)")
 
 def format_attributes(line: dict[str, Any]) -> str:
     omitted = ("time", "level", "msg", "process", "machine")
-    return " ".join(f"{name}={value}" for name, value in line.items() if name not in omitted)[:400]
+    return " ".join(f"{name}={value}" for name, value in line.items() if name not in omitted)[:600]
 
 
 def get_phase_name(results: Results, time: float) -> str:
     return next((phase.name for phase in results.phases if phase.start <= time < phase.end), "")
 
 
+def format_causes(changes: list[dict[str, Any]]) -> str:
+    """Return the causes that the writer of an epoch logged, each with its first members."""
+    members = defaultdict(list)
+    for line in changes:
+        members[line["cause"]].append(line["member"])
+    return "; ".join(f"{len(names)} {cause}: {', '.join(names[:4])}" for cause, names in members.items())
+
+
+def create_evidence_row(results: Results, line: dict[str, Any]) -> list[object]:
+    """Return a worker's line, beside what its machine measured just before."""
+    time, machine = line["time"], results.machines["worker", int(line["machine"].partition("-")[2])]
+    starts = [time - offset - 1 for offset in range(EVIDENCE_SECONDS)]
+    stolen, idle = ([machine.get_cpu_percent(name, t, t + 1) for t in starts] for name in ("cpu_steal", "cpu_idle"))
+    lateness = max(machine.counters.list_values("timer_lateness_seconds", starts[-1], time + 1), default=math.nan)
+    evidence = [[compute_mean(stolen), max(stolen)], [compute_mean(idle), min(idle)], 1000 * lateness]
+    text = f"{line['msg']} {format_attributes(line)}"
+    return [f"{time:.2f}", get_phase_name(results, time), line["process"], text, *evidence]
+
+
 def list_membership_rows(results: Results) -> list[list[object]]:
-    """Return each epoch and each worker's lines about its membership, beside what its machine measured just before."""
-    machines = {machine.name: machine for machine in results.list_machines("worker")}
+    """Return each epoch with its causes, and each line in which a worker reports its own removal."""
+    changes = defaultdict(list)
+    for line in results.log_lines:
+        if line["msg"] == CHANGE_MESSAGE:
+            changes[line["epoch"]].append(line)
     rows: list[list[object]] = []
     for line in results.log_lines:
-        time, machine = line["time"], machines.get(line["machine"])
-        row: list[object] = [f"{time:.2f}", get_phase_name(results, time)]
-        if time < 0 or machine is None or not MEMBERSHIP_PATTERN.search(line["msg"]):
-            continue
-        if line["msg"] == EPOCH_MESSAGE:
-            if results.epochs[line["epoch"]] is line:
-                rows.append([*row, "", f"**{format_attributes(line)}**", "", "", ""])
-        elif (
-            line["process"] not in {worker.name for worker in results.plan.list_targets(str(row[1]))}
-            or row[1] == "slow"
-        ):
-            start = time - EVIDENCE_SECONDS
-            stolen, idle = (
-                [
-                    machine.get_cpu_percent(name, start + offset, start + offset + 1)
-                    for offset in range(EVIDENCE_SECONDS)
-                ]
-                for name in ("cpu_steal", "cpu_idle")
-            )
-            lateness = max(machine.counters.list_values("timer_lateness_seconds", start, time + 1), default=math.nan)
-            evidence = [[compute_mean(stolen), max(stolen)], [compute_mean(idle), min(idle)], 1000 * lateness]
-            rows.append([*row, line["process"], f"{line['msg']} {format_attributes(line)}", *evidence])
+        time = line["time"]
+        if time >= 0 and line["msg"] == EPOCH_MESSAGE and results.epochs[line["epoch"]] is line:
+            text = f"**{format_attributes(line)}** {format_causes(changes[line['epoch']])}"
+            rows.append([f"{time:.2f}", get_phase_name(results, time), "", text, "", "", ""])
+        elif time >= 0 and line["msg"].startswith(REMOVAL_MESSAGE):
+            rows.append(create_evidence_row(results, line))
     return rows
+
+
+def list_verdict_rows(results: Results) -> list[list[object]]:
+    """Return the changes of the workers' verdicts on their own slowness."""
+    return [create_evidence_row(results, line) for line in results.log_lines if line["msg"] == VERDICT_MESSAGE]
 
 
 def list_log_rows(results: Results) -> list[list[object]]:
@@ -161,6 +172,9 @@ def format_details(results: Results) -> str:
             "Seconds",
             ["Second", "Phase", "Rate, %", "Median, ms", "p99", "Errors", "Members", "Idle, %", *rates],
             list_second_rows(results),
+        )
+        + format_table(
+            "Verdicts on slowness", ["Second", "Phase", "Worker", "Log", *evidence], list_verdict_rows(results)
         )
     )
 

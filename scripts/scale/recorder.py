@@ -25,6 +25,7 @@ METRICS_INTERVAL, TIMER_INTERVAL = 2, 0.05
 ECHO_TARGET_COUNT, ECHO_INTERVAL = 10, 0.5
 PROFILES_PER_PHASE, PROFILE_DELAY, PROFILE_SECONDS = 3, 1, 8
 # A log keeps so many lines with one message in each ten seconds, and so many that are not JSON, such as a panic's.
+# Those about epochs and slowness have no limit.
 MAX_REPEATED_LINES, MAX_TEXT_LINES = 5, 80
 # After the end, the generators write their last second, and the verifier checks and deletes its keys.
 EXIT_DELAY, VERIFY_TIMEOUT = 2, 30
@@ -43,7 +44,7 @@ def read_log(path: Path, start_at: int) -> dict[str, Any]:
             text_lines.append(text[:500])
             continue
         counts[key] += 1
-        if counts[key] <= MAX_REPEATED_LINES or "epoch" in line:
+        if counts[key] <= MAX_REPEATED_LINES or "epoch" in line or "measure" in line:
             lines.append(line)
         else:
             omitted_counts[line["msg"]] += 1

@@ -68,6 +68,7 @@ def results() -> Results:
     log_lines: list[dict[str, object]] = [
         {"time": -5, "msg": EPOCH_MESSAGE, "epoch": 1, "members": 3},
         {"time": 21.5, "msg": EPOCH_MESSAGE, "epoch": 2, "members": 2},
+        {"time": 21.5, "msg": "changed the ring", "epoch": 2, "cause": "silent", "member": "worker-2-0"},
         {"time": 31, "msg": "removed from the ring; joining again", "reason": "late timers"},
     ]
     workers = [create_worker_fields(index, log_lines if index == 0 else []) for index in range(3)]
@@ -101,6 +102,10 @@ def test_departure_has_its_cause_and_its_machines_stolen_time(results: Results) 
     assert "| worker-0-0 | removed from the ring; joining again reason=late timers | 10; 10 |" in format_details(
         results
     )
+
+
+def test_epoch_has_its_causes(results: Results) -> None:
+    assert "| **epoch=2 members=2** 1 silent: worker-2-0 |" in format_details(results)
 
 
 def test_counter_continues_through_a_restart() -> None:
