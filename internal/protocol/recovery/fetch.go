@@ -141,14 +141,21 @@ func (p *Planner[Server]) ResizeWindow(load Load) {
 	p.window = max(int(float64(largest)*min(load.IdleCPUShare/policy.UnpacedIdleCPUShare, 1)), policy.PartitionWindow)
 }
 
+// For a staleness after a removal, callers pile up at the owners with less than saturatedIdleCPUShare. A redirect costs those no
+// more than a hit, so they fetch saturatedPauseFactor times as slowly. See journal/saturated-owners.md.
+const saturatedIdleCPUShare, saturatedPauseFactor = 0.1, 4
+
 // GetPause returns the time from the reply to batch until ReleaseWindow. Without idle CPU time, a pass over all partitions
 // takes nearly a staleness, since the redirects that it saves repay it no sooner, and it speeds up until little is idle. The round trip stands
 // in for a limit that idle processors do not show, such as a quota.
-func (p *Planner[Server]) GetPause(batch Batch, load Load) time.Duration {
+func (p *Planner[Server]) GetPause(batch Batch, load Load, now clock.Time) time.Duration {
 	const maxHeldRatio, maxRoundTripCount, heldCost = 64, 16, 0.25 // An entry that a replica has already costs a quarter of a new one.
 	heldRatio := min(float64(batch.entryCount-batch.gainedCount)/float64(max(batch.gainedCount, 1)), maxHeldRatio)
 	windowTime := min(8*p.timing.Lead*policy.PartitionWindow/time.Duration(max(load.OwnedEntryCount, 1)), p.timing.Margin/2)
 	slowestPause := float64(windowTime) * (float64(p.window) / policy.PartitionWindow) * (1 + heldCost*heldRatio)
 	busyPause := slowestPause*max(1-load.IdleCPUShare/policy.UnpacedIdleCPUShare, 0) - float64(load.RoundTrip)
+	if load.IdleCPUShare < saturatedIdleCPUShare && p.IsRestartLikely(now) {
+		busyPause = saturatedPauseFactor * slowestPause
+	}
 	return time.Duration(max(busyPause, min(float64(load.RoundTrip)*min(heldRatio, maxRoundTripCount), slowestPause)))
 }

@@ -87,9 +87,25 @@ func TestPauseGrowsWithCPUUseAndWithTheEntriesThatABatchDoesNotGain(t *testing.T
 		{100, policy.UnpacedIdleCPUShare / 2, slowestCycle/2 - roundTrip}, {100, 0, slowestCycle - roundTrip},
 		{20, 0, 2*slowestCycle - roundTrip},
 	} {
-		pause := NewPlanner[int](timing).GetPause(newFullBatch(test.missingPercent), Load{roundTrip, test.idleShare, ownedCount})
+		pause := NewPlanner[int](timing).GetPause(newFullBatch(test.missingPercent), Load{roundTrip, test.idleShare, ownedCount}, startTime)
 		if pause != test.expected {
 			t.Errorf("with %d%% missing and an idle share of %v, the pause is %v, expected %v", test.missingPercent, test.idleShare, pause, test.expected)
+		}
+	}
+}
+
+func TestOnlyASaturatedOwnerPausesLongerAfterARemoval(t *testing.T) {
+	steady, planner, batch := NewPlanner[int](timing), NewPlanner[int](timing), newFullBatch(33)
+	planner.HandleTransition(Removal, startTime)
+	for _, test := range []struct {
+		idleShare      float64
+		elapsed        time.Duration
+		expectedFactor time.Duration
+	}{{0, 0, saturatedPauseFactor}, {saturatedIdleCPUShare, 0, 1}, {0, timing.Staleness, 1}} {
+		load, now := Load{0, test.idleShare, 200 * policy.PartitionWindow}, startTime.Add(test.elapsed)
+		pause, expected := planner.GetPause(batch, load, now), test.expectedFactor*steady.GetPause(batch, load, now)
+		if (pause - expected).Abs() > time.Microsecond {
+			t.Errorf("with an idle share of %v, the pause %v after a removal is %v, expected %v", test.idleShare, test.elapsed, pause, expected)
 		}
 	}
 }
@@ -182,12 +198,12 @@ func TestIdleProcessorsWidenTheWindowOfALongPassButNotItsPace(t *testing.T) {
 		{Load{0, 0, longPassCount}, 1}, {Load{0, 1, 4 * policy.PartitionWindow}, 1},
 	} {
 		planner := NewPlanner[int](timing)
-		pause := planner.GetPause(batch, test.load)
+		pause := planner.GetPause(batch, test.load, startTime)
 		planner.ResizeWindow(test.load)
 		for planner.CanFetchUnqueued() {
 			planner.AcquireWindow(batch)
 		}
-		factor, widePause := planner.GetStatus(Progress{}).ActiveEntryCount/policy.PartitionWindow, planner.GetPause(batch, test.load)
+		factor, widePause := planner.GetStatus(Progress{}).ActiveEntryCount/policy.PartitionWindow, planner.GetPause(batch, test.load, startTime)
 		if factor != test.expectedFactor || (widePause/time.Duration(factor)-pause).Abs() > time.Microsecond {
 			t.Errorf("under %+v the window grows %d times and the pause from %v to %v, expected %d times each",
 				test.load, factor, pause, widePause, test.expectedFactor)
