@@ -1,5 +1,7 @@
 # Waves of refreshes
 
+[Level refreshes](level-refreshes.md) have replaced this design.
+
 ## Problem
 
 [With 300 workers](many-machines.md#the-whole-ring-again), the store got between 40,000 and 145,000 LISTs a second, with a period of 25 s. It must be sized for the crest.
