@@ -17,10 +17,10 @@ func TestRepeatedColumnReadsEarnExtents(t *testing.T) {
 	service := c.getBlockOwner(first, 0)
 	expectFetch := func(description string, expectedGets, expectedBytes int64, read func()) {
 		t.Helper()
-		initial := c.Control.GetStats()
+		initial := c.GetStats()
 		read()
 		service.waitForFlights(t)
-		final := c.Control.GetStats()
+		final := c.GetStats()
 		gets, fetchedBytes := final.Requests["GetObject"]-initial.Requests["GetObject"], final.BytesServed-initial.BytesServed
 		if gets != expectedGets || fetchedBytes != expectedBytes {
 			t.Errorf("%s: %d GETs of %d bytes, expected %d of %d", description, gets, fetchedBytes, expectedGets, expectedBytes)
