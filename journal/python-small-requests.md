@@ -34,3 +34,7 @@ DuckDB calls `glob`. For `*/*.parquet`, fsspec turns that into `find` with a `ma
 A directory is still listed after its parent, so a commit marker's files are too. All listings start within the call. `walk` is unchanged, because its caller can prune and pause.
 
 On 200 files with four threads, the scan took 5.24, 5.35 and 4.89 s before, and 2.66, 2.72 and 2.27 s after. DuckDB with s3fs at the store took 6.0 to 7.0 s.
+
+**What is left.** DuckDB's own S3 client took 1.4 s for such a table when the problem was found, and was not run here. The goal was 1.2 times that.
+Four threads that wait for 200 cold GETs take 1.2 s with any client. Besides that and the glob, DuckDB makes about eleven calls of `info`, `modified` and `open` for each file,
+each with a round trip to a worker. Saving those would take a cache of metadata in the client, which the promises rule out.

@@ -35,6 +35,25 @@ first reads of prefetched bytes look like hits, so the debt cannot be forgiven. 
 - Footers earn nothing, since one query and its router read them several times. So a single cold query has no credit, and fetches the same bytes as before.
 - A table holds at most 64 credits. A worker whose read-ahead is being evicted unread spends none.
 
+## Results
+
+Each pair ran at once, on two cores each of a busy machine, with three seeds. No answer was wrong, and no response was cut.
+
+| Small files, 25 s | 0.1.0 | Now |
+|---|---|---|
+| 120 files after a ramp: store reads | 222, 256, 322 | 239, 185, 262 |
+| Median, ms | 8.8, 9.5, 7.8 | **10.0, 11.5, 8.7** |
+| p99, ms | 131, 161, 153 | 133, 135, 135 |
+| Worker CPU-seconds | 6.0, 6.8, 6.0 | **6.6, 7.2, 6.3** |
+| 240 files from cold: store reads | 1,003, 996, 858 | 1,030, 993, 923 |
+| Median, ms | 10.6, 9.6, 8.0 | 9.3, 10.2, 9.0 |
+
+Medium files from cold took 457 store reads against 430, at equal medians, in one further run. A single cold query of 100 small files took 500 GETs and 96 MB both before and after.
+With the third seed, two reads of a file failed in 0.1.0 and one now, after an unexpected status or five restarts. That was not traced.
+
+**The median is still 1.0 to 1.2 times that of 0.1.0,** apart from one run. It is a query of hits, whose extra CPU time was not traced.
+From cold, HEADs are twice as many: the first S3 request for a version takes a HEAD and then a GET, where 0.1.0 sent only the GET. A lookup that fetches the extent would save it, and was not built.
+
 ## Costs
 
 - A cold query on a table that others query fetches up to 256 MiB on each worker as extents. Several readers of the same columns count as a repetition.

@@ -13,8 +13,15 @@ Those are the next segment, so each of its pages was zeroed, freed, and faulted 
 |---|---|
 | Keep the hole's pages | On paper: up to a quarter of the tier |
 | Give the hole to the next extent | On paper: the shortened extent could not be a spare for another segment |
-| **Write one byte to each unallocated page of that huge page, before the split** | 8.9 CPU-seconds against 16.1, and 10.6 for 0.1.0, in one busy run each |
+| **Write one byte to each unallocated page of that huge page, before the split** | Chosen |
 
-Those pages were already counted against the limit.
+Those pages were already counted against the limit. Alternating runs on four cores of a busy machine:
+
+| | 0.1.0 | Before | After |
+|---|---|---|---|
+| Files per second | 1,445, 799, 1,489 | 1,206, 1,109, 1,223 | 1,609, 1,132, 1,600 |
+| Worker CPU-seconds | 7.3, 9.8, 7.8 | 15.1, 16.0, 14.6 | 8.0, 10.1, 7.1 |
+
+**Not fixed:** files of 2.8 MB, whose blocks leave no such hole. `cosmoflow` stalled 3.1 s on the mount against 2.3 for 0.1.0, in one run before this fix with too little memory. That was not profiled.
 
 **Test.** `TestExtentAfterAHoleKeepsItsPages` counts the faults: 256 without the fix.
