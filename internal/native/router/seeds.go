@@ -21,6 +21,8 @@ import (
 const (
 	// seedDelay is how long Dial waits for one seed before it also asks the next.
 	seedDelay = 200 * time.Millisecond
+	// maxSeedConnectionAge is the age from which a seed's connection is replaced after a timeout. A middlebox can have dropped it.
+	maxSeedConnectionAge = 5 * time.Second
 	// Dial asks up to maxCheckedSeeds seeds that are not in the first ring for their cluster, and waits seedCheckTimeout.
 	maxCheckedSeeds, seedCheckTimeout = 8, 500 * time.Millisecond
 )
@@ -114,10 +116,14 @@ func joinSeedFailures(failures map[string]error, contextErr error) error {
 	return errors.Join(joined...)
 }
 
-// repeatSeedQuery sends the result of each attempt to answers, until one is final or ctx ends.
+// repeatSeedQuery sends the result of each attempt to answers, until one is final or ctx ends. The connection outlasts a timeout:
+// when thousands of clients start, most handshakes take longer, and each new one would delay the others.
 func (r *Router) repeatSeedQuery(ctx context.Context, seed string, answers chan<- seedAnswer) {
+	remote, connectedAt := native.NewRemote(seed, r.config.Dial), time.Now()
+	defer func() { remote.Close() }()
 	for startedAt := time.Now(); ; {
-		update, err := r.querySeed(ctx, seed, &ring.Document{})
+		attemptedAt := time.Now()
+		update, err := fetchSeedUpdate(ctx, remote, seed, &ring.Document{})
 		if ctx.Err() != nil {
 			return
 		}
@@ -125,8 +131,13 @@ func (r *Router) repeatSeedQuery(ctx context.Context, seed string, answers chan<
 		case answers <- seedAnswer{update, seed, err}:
 		case <-ctx.Done():
 		}
-		if !isTransient(err) || clock.Sleep(ctx, getRepeatDelay(seedDelay, time.Since(startedAt))) != nil {
+		if !isTransient(err) || clock.Sleep(ctx, getRepeatDelay(seedDelay, time.Since(startedAt))-time.Since(attemptedAt)) != nil {
 			return
+		}
+		// A Remote is bound to its first worker, and another can have taken the address.
+		if !errors.Is(err, rpc.ErrTimeout) || time.Since(connectedAt) >= maxSeedConnectionAge {
+			remote.Close()
+			remote, connectedAt = native.NewRemote(seed, r.config.Dial), time.Now()
 		}
 	}
 }
@@ -135,6 +146,10 @@ func (r *Router) repeatSeedQuery(ctx context.Context, seed string, answers chan<
 func (r *Router) querySeed(ctx context.Context, seed string, known *ring.Document) (native.RingUpdate, error) {
 	remote := native.NewRemote(seed, r.config.Dial)
 	defer remote.Close()
+	return fetchSeedUpdate(ctx, remote, seed, known)
+}
+
+func fetchSeedUpdate(ctx context.Context, remote *native.Remote, seed string, known *ring.Document) (native.RingUpdate, error) {
 	update, err := remote.GetRingUpdate(ctx, known)
 	if err == nil && update.Cluster.IsZero() {
 		err = object.ErrInternal.Withf("worker %s has returned a ring without a cluster identity", seed)

@@ -1,11 +1,15 @@
 package router_test
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/router"
+	"github.com/loxbridge/ringcache/internal/native/rpc"
+	"github.com/loxbridge/ringcache/internal/testkit/longtest"
 	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
 )
 
@@ -30,4 +34,18 @@ func TestDialWaitsForRestartingSeed(t *testing.T) {
 	waitUntil(t, "the joining seed has had two questions", func() bool { return ringQueryCount.Load() >= 2 || len(done) > 0 })
 	seed.IsOutOfRing.Store(false)
 	check(t, <-done)
+}
+
+// RetryTimeout is longer than the timeout of a call and the pause after it, and shorter than maxSeedConnectionAge.
+func TestDialKeepsASlowHandshake(t *testing.T) {
+	longtest.Require(t)
+	t.Parallel()
+	var connectionCount atomic.Int64
+	seed := startCountingListener(t, true, &connectionCount)
+	if _, err := router.Dial(t.Context(), []string{seed}, router.Config{Dial: nativetest.Unrestricted, RetryTimeout: 4900 * time.Millisecond}); !errors.Is(err, rpc.ErrTimeout) {
+		t.Errorf("Dial returned %v, expected a timeout", err)
+	}
+	if count := connectionCount.Load(); count != 1 {
+		t.Errorf("Dial has opened %d connections, expected 1", count)
+	}
 }
