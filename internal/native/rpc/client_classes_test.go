@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/loxbridge/ringcache/internal/native/rpc"
@@ -32,7 +33,9 @@ func TestClassesShareAConnectionUntilTheirCallsOverlap(t *testing.T) {
 			waitUntil(t, "the server holds the call", func() bool { return server.GetStats().InFlight == 1 })
 			return func() {
 				cancel()
-				<-done
+				if err := <-done; !errors.Is(err, context.Canceled) {
+					t.Errorf("the held call returned %v, expected context.Canceled", err)
+				}
 				waitUntil(t, "the server has ended the call", func() bool { return server.GetStats().InFlight == 0 })
 			}
 		}
