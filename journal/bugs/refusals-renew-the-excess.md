@@ -22,7 +22,7 @@ The audit ran once for each scenario, on five cores of a heavily loaded machine,
 `rolling -strict -all-interfaces -workers 5` passed without any `SlowDown`. Its slowest operations on a mount took 71 and 126 s, for a cause that was not traced.
 `overload` failed with 64 refused requests before any fault. All of the printed ones were writes.
 
-**Still open.** An S3 endpoint passes the refusal on at once. By reading, requests that waited there would fill its limit on requests in progress, and the same key's hits would be refused. S3 clients have their own backoff.
+**[Fixed later](short-overflow-fails-writes.md).** An S3 endpoint passes the refusal on at once. By reading, requests that waited there would fill its limit on requests in progress, and the same key's hits would be refused. S3 clients have their own backoff.
 `TestKnownIssueShortOverflowFailsS3Read` shows it. A write is not repeated either, because the same error can come from a later step of it, and its body can be consumed.
 `TestKnownIssueShortOverflowFailsWrite` shows that. It needs an error of its own for a write that admission has not started, and was not attempted.
 
