@@ -33,6 +33,23 @@ Six clusters ran at once on an idle machine of 32 cores, five cores each, three 
 | `nanosleep`, of Go's monitor thread | 0.29 | 0.29 | 0.04 |
 | Context switches | 1.48 | 1.23 | 0.94 |
 
+## Result
+
+`d893da3a`, and the same with both changes and [fewer reports](peer-reports.md), ran at once on that machine three times. The default mix lasted 70 s, without TLS. No run had an error or a wrong answer.
+
+| | Before | After |
+|---|---|---|
+| `peak` with TLS: µs per operation | 114, 109, 112 | 91, 86, 83 |
+| Its p99, ms | 2.1, 2.1, 2.2 | 2.0, 1.8, 1.6 |
+| Without TLS: µs per operation | 91, 85, 89 | 80, 86, 82 |
+| Its p99, ms | 1.9, 1.6, 1.8 | 1.7, 2.5, 1.7 |
+| The default mix, native: store requests per 1,000 | 5.36, 5.14, 5.17 | 5.01, 5.22, 5.47 |
+| Its µs per operation; p99, ms | 90, 93, 90; 1.33, 1.05, 1.17 | 91, 89, 94; 1.03, 1.14, 1.13 |
+| Over S3: store requests per 1,000 | 6.35, 5.96, 6.22 | 6.33, 6.18, 6.27 |
+| Its µs per operation; p99, ms | 282, 270, 271; 1.51, 1.43, 1.41 | 281, 273, 275; 1.47, 1.47, 1.45 |
+
+**The goal of 64 µs is missed.**
+
 ## Design
 
 A read of `crypto/tls` can write an alert or a key update, under the lock that a blocked writer holds. That would stall every connection of the poller.
