@@ -22,6 +22,6 @@ Those pages were already counted against the limit. Alternating runs on four cor
 | Files per second | 1,445, 799, 1,489 | 1,206, 1,109, 1,223 | 1,609, 1,132, 1,600 |
 | Worker CPU-seconds | 7.3, 9.8, 7.8 | 15.1, 16.0, 14.6 | 8.0, 10.1, 7.1 |
 
-**Not fixed:** files of 2.8 MB, whose blocks leave no such hole. `cosmoflow` stalled 3.1 s on the mount against 2.3 for 0.1.0, in one run before this fix with too little memory. That was not profiled.
+**Files of 2.8 MB** leave no such hole, and were not profiled. Cold `cosmoflow` on the mount stalled 2.5, 3.4 and 3.7 s, against 6.6, 3.0 and 4.1 for 0.1.0, on a contended host. That decides nothing.
 
 **Test.** `TestExtentAfterAHoleKeepsItsPages` counts the faults: 256 without the fix.
