@@ -1,0 +1,12 @@
+# Behind a firewall that forgets idle flows, writes fail (open)
+
+**Found by** the tester of the cheaper idle connections. It is new with them.
+
+**Symptom.** Connection tracking forgot flows after 30 s and dropped their packets. A gateway sent 60 PUTs at once to three workers, and was idle for 40 s.
+Its next two PUTs each failed with 503 after 33 s, and the third took 13 to 17 s, in two runs of two. With few pooled connections, a read or a write waits 1.5 s.
+With a flow timeout of an hour, with 0.2.0 and before the change, no request took over 0.4 s.
+
+**Cause.** Keep-alives now start after 150 s instead of 15 s, and a client keeps an idle connection for 120 s. It pools up to 64 connections for the streams to each worker.
+`handleStall` does not close them when one has been silent, so a write tries one after another, for 1.4 s each.
+
+**Test.** `TestKnownIssueEachDroppedIdleStreamCostsATimeout`.
