@@ -34,7 +34,7 @@ const (
 type ClaimAction int
 
 const (
-	// ClaimAcquire takes a claim that is absent or expired, or renews the token's own.
+	// ClaimAcquire takes a claim that is absent, expired or of one of UnreleasedTokens, or renews the token's own.
 	ClaimAcquire ClaimAction = iota
 	// ClaimRenew succeeds only if no other token has had the claim since ClaimAcquire.
 	ClaimRenew
@@ -49,4 +49,6 @@ type ClaimRequest struct {
 	// Token is random. ClaimDirectoryCall needs a new one after a release.
 	Token  string
 	Action ClaimAction
+	// UnreleasedTokens are the sender's earlier tokens whose release has failed. ClaimAcquire need not wait for their expiry.
+	UnreleasedTokens []string
 }

@@ -16,18 +16,47 @@ var errKilledWriter = errors.New("a signal ended the process that was writing th
 // Flush runs at every close of a descriptor. closemachine.go has the rules.
 func (f *fileSystem) Flush(_ <-chan struct{}, in *gofuse.FlushIn) gofuse.Status {
 	h := f.handles.get(in.Fh)
+	lockOwner := in.LockOwner // go-fuse reuses in after the return.
 	defer func() {
 		h.closedAt.Store(time.Now().UnixNano())
-		h.path.locks.removeFunc(func(lock fileLock) bool { return !lock.isFlock && lock.owner == in.LockOwner })
-		f.walClaims.endHoldAtClose(h, in.LockOwner)
+		h.path.locks.removeFunc(func(lock fileLock) bool { return !lock.isFlock && lock.owner == lockOwner })
 	}()
 	if !h.isWriter {
+		f.walClaims.endHoldAtClose(h, lockOwner)
 		return gofuse.OK
 	}
-	h.path.mu.Lock()
-	defer h.path.unlock()
-	h.wasClosed = true
-	return f.toStatus("close", h.path.path, f.closeLocked(h, f.processes.find(in.Pid), in.LockOwner))
+	closer := f.processes.find(in.Pid)
+	closeAndUnlock := func() gofuse.Status {
+		defer f.walClaims.endHoldAtClose(h, lockOwner)
+		defer h.path.unlock()
+		h.wasClosed = true
+		return f.toStatus("close", h.path.path, f.closeLocked(h, closer, lockOwner))
+	}
+	if closer.state != processKilled {
+		if !h.path.mu.TryLock() {
+			h.path.mu.Lock()
+			closer = f.processes.find(in.Pid) // It can have been killed during the wait.
+		}
+		return closeAndUnlock()
+	}
+	// Nothing reads the result, so after the exit's deadline the close continues alone.
+	var unstoredSize int64
+	if h.file.isDirty.Load() {
+		unstoredSize = h.file.size.Load()
+	}
+	ctx, cancel := f.newExitContext(closer, unstoredSize)
+	defer cancel()
+	result := make(chan gofuse.Status, 1)
+	h.killedCloses.Go(func() {
+		h.path.mu.Lock()
+		result <- closeAndUnlock()
+	})
+	select {
+	case status := <-result:
+		return status
+	case <-ctx.Done():
+		return gofuse.EIO
+	}
 }
 
 func (f *fileSystem) closeLocked(h *handle, closer process, lockOwner uint64) error {
@@ -77,7 +106,11 @@ func (f *fileSystem) executeCloseLocked(s *sharedFile, action closeAction, close
 			s.owner.detachFileLocked()
 		}
 		// The RELEASE can follow the process's exit, and its sibling would then disturb a cleanup of the directory.
-		ctx, cancel := f.newExitContext(closer, s.size.Load())
+		size := s.size.Load()
+		if closer.state == processKilled {
+			size = 0 // Flush has extended the deadline for it.
+		}
+		ctx, cancel := f.newExitContext(closer, size)
 		defer cancel()
 		f.keepDroppedContentLocked(ctx, s)
 		return errKilledWriter

@@ -39,7 +39,7 @@ func getTransferTime(size int64) time.Duration {
 	return time.Duration(size/minStreamRate) * time.Second
 }
 
-// newExitContext limits the wait of closer for the move of size bytes. An exit closes one file after another, so all of them
+// newExitContext limits the wait of closer for the upload or the move of size bytes. An exit closes one file after another, so all of them
 // share one Timeout.
 func (f *fileSystem) newExitContext(closer process, size int64) (context.Context, context.CancelFunc) {
 	t, now := &f.drops, time.Now()

@@ -41,6 +41,7 @@ func TestDroppedContent(t *testing.T) {
 	f.runInDirectory("failed-second-writer", testFailedSecondWriterOfImmutableFile)
 	f.runInDirectory("directory-rename", testDirectoryRenameDuringDrop)
 	f.runInDirectory("exit-in-outage", testExitWithManyFilesDuringHeldUploads)
+	f.runInDirectory("exit-with-held-new-files", testExitWithNewFilesDuringHeldUploads)
 	f.runInDirectory("late-response", testDropWithLateUploadResponse)
 	f.runInDirectory("unlink-in-outage", testUnlinkDuringHeldDownload)
 	f.runInDirectory("full-spool", testRemovedFilesFillSpool)
@@ -187,6 +188,36 @@ func testExitWithManyFilesDuringHeldUploads(f fixture) {
 	defer cancel()
 	if f.control.WaitForFault(ctx, id, int64(len(keys))) == nil {
 		f.Fatalf("the exit has waited for an upload of each of its %d files", len(keys))
+	}
+}
+
+// killWriterDuringHeldUploads returns the names of five new files, whose killed writer has exited although no upload has ended.
+func (f fixture) killWriterDuringHeldUploads() (keys []string) {
+	job, keys := f.newAgent(), []string{"a", "b", "c", "d", "e"}
+	for _, key := range keys {
+		f.writeInAgent(job, f.openInAgent(job, key, createFlags), key)
+	}
+	f.addFault(emulator.FaultHoldRequest, 0, "PutObject")
+	f.check(unix.Kill(job.pid, unix.SIGKILL))
+	hasExited := false
+	for deadline := time.Now().Add(10 * time.Second); !hasExited && time.Now().Before(deadline); {
+		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(job.processFile), Events: unix.POLLIN}}, 100)
+		hasExited = readyCount == 1
+	}
+	if !hasExited {
+		f.clearFaults()
+		f.Fatal("the killed writer has not exited within 10 times --timeout")
+	}
+	return keys
+}
+
+// The counterpart of exit-in-outage, for files that are not commit markers.
+func testExitWithNewFilesDuringHeldUploads(f fixture) {
+	f = f.startOwnMount("--timeout=1s", "--spool-dir", f.TempDir())
+	keys := f.killWriterDuringHeldUploads()
+	f.clearFaults()
+	for _, key := range keys {
+		f.waitUntil("the file is stored", func() bool { return f.readStored(key) == key })
 	}
 }
 

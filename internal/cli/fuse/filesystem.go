@@ -69,6 +69,8 @@ type fileSystem struct {
 	drops         dropTable
 	preserved     preservedSpace
 	walClaims     walClaimTable
+	// unreleasedClaims has, as its keys, each *directoryClaim whose release has failed, until its expiry.
+	unreleasedClaims sync.Map
 	// refusedOpens has the time of each open that checkOpenedVersion has refused, by reservationKey, until its second attempt.
 	refusedOpens sync.Map
 	// releases is locked for reading during each RELEASE of a shared file.

@@ -14,8 +14,11 @@ func getParent(path object.Path) object.Path {
 }
 
 // checkRemoval returns the retention of a delete of version, or object.ErrPreconditionFailed if a move to another file
-// system, which copies and then removes, can have missed that version.
+// system, which copies and then removes, can have missed that version. It also fails for a file of a database whose claim is lost.
 func (f *fileSystem) checkRemoval(path object.Path, version object.Fingerprint) (object.Retention, error) {
+	if err := f.checkWALClaimForRemoval(path); err != nil {
+		return object.RetainDefault, err
+	}
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
 	cluster := readhistory.Workers{Router: clientrouter.Get(f.Client)}

@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -34,6 +35,10 @@ type handle struct {
 	// walClaim is the claim that the handle holds, or nil. wasRefusedWALClaim limits the log to one refusal.
 	walClaim           atomic.Pointer[walClaim]
 	wasRefusedWALClaim atomic.Bool
+	// wasWALHolder is set once the handle has held a claim. With hasSeenWALHeader, a hold outlasts the handle's locks.
+	wasWALHolder, hasSeenWALHeader atomic.Bool
+	// killedCloses has the closes by killed processes that are in progress. They can outlast their FLUSH.
+	killedCloses sync.WaitGroup
 
 	// The fields below are guarded by path.mu.
 

@@ -37,6 +37,7 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *gofuse.ReleaseIn) {
 	// The mount exits only after this first attempt, which leaves the content either stored or saved.
 	f.releases.RLock()
 	defer f.releases.RUnlock()
+	h.killedCloses.Wait()
 	h.path.mu.Lock()
 	finish := func() {
 		f.leaveSharedLocked(h)
@@ -92,7 +93,8 @@ func (f *fileSystem) leaveSharedLocked(h *handle) {
 	s := h.file
 	s.handles = slices.DeleteFunc(s.handles, func(other *handle) bool { return other == h })
 	if s.isDirty.Load() && !s.hasWriter() {
-		if isReported := s.needsRetry && h.state.job < jobLostWriter && !s.hasDelegatedClose; !isReported {
+		// SQLite ignores the result of close.
+		if isReported := s.needsRetry && h.state.job < jobLostWriter && !s.hasDelegatedClose && !h.wasWALHolder.Load(); !isReported {
 			f.keepDroppedContentLocked(context.Background(), s)
 		}
 		f.Logger.Error("discarded changes that are not stored", "path", s.owner.path, "size", s.size.Load())

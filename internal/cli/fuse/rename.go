@@ -82,7 +82,7 @@ func (f *fileSystem) renameFile(source, destination object.Path, callerID uint32
 }
 
 func (f *fileSystem) renameDirectory(source, destination object.Path, callerID uint32) error {
-	claims, err := f.takeClaims(true, source, destination)
+	claims, err := f.takeClaims(true, nil, source, destination)
 	defer claims.releaseClaims()
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
@@ -222,6 +222,9 @@ func (f *fileSystem) moveFiles(mover *transfer.Mover, pairs []transfer.Pair, uns
 		if err := f.checkPathsAreMutable(sources...); err != nil {
 			return nil, err
 		}
+	}
+	if err := f.claimWALDestinations(pairs); err != nil {
+		return nil, err
 	}
 	var group errgroup.Group
 	group.SetLimit(renameParallelism)

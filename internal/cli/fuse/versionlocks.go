@@ -51,6 +51,7 @@ func (f *fileSystem) acquireLock(request fileLock) (changed <-chan struct{}, err
 		}
 	}
 	_, changed = p.locks.tryLock(request, false)
+	f.endWALHoldsAtUnlock(request)
 	return changed, nil
 }
 

@@ -1,8 +1,12 @@
 package fuse
 
 import (
+	"cmp"
+	"context"
 	"errors"
+	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -10,6 +14,7 @@ import (
 	"syscall"
 
 	"github.com/loxbridge/ringcache/internal/object"
+	"github.com/loxbridge/ringcache/internal/transfer"
 )
 
 // SQLite in WAL mode needs one host: its connections share an index in memory, and the last one to close deletes the log. A
@@ -17,12 +22,17 @@ import (
 //
 //  1. SQLite's first lock of a file whose header selects WAL mode takes a claim on the path, as does its write of that header.
 //     While another mount has the claim, the lock fails with EAGAIN, before SQLite has opened the log or the index.
-//  2. The claim lasts until those descriptors, and the writable ones of the log and the index, are closed and stored.
-//  3. A mount that has lost the claim starts no transaction that writes, and stores none of the three files.
+//     The write that selects WAL mode is stored at once, since other mounts know of the mode only from the header.
+//     The locks of an empty file and the write of a rollback journal take the claim too, but only until the unlock. Otherwise the
+//     second of two mounts that select WAL mode would leave a hot journal, whose rollback undoes the first one's commits.
+//  2. The claim lasts until those descriptors, and the writable ones of the log and the index, are closed and stored. It covers
+//     every name that this mount gives the database meanwhile.
+//  3. A mount that has lost the claim starts no transaction that writes, and writes, stores, moves and removes none of the three files.
+//  4. It takes the claim again if that is free, and the store still has the versions of the files that its holders have open.
 
 // These constants are part of SQLite's file format.
 const (
-	// Every sequence of locks on a database begins at sqlitePendingByte, and uses sqliteLockByteCount bytes from there.
+	// The locks on a database are within sqliteLockByteCount bytes from sqlitePendingByte. The VFS decides which comes first.
 	sqlitePendingByte, sqliteLockByteCount = 1 << 30, 512
 	// A writer and a checkpoint lock these bytes of the index.
 	walWriteLockByte, walCheckpointLockByte = 120, 121
@@ -32,7 +42,19 @@ const (
 	sqliteHeaderLength, walReadVersion = 20, 2
 )
 
-var walSuffixes = []string{"-wal", "-shm"}
+const walLogSuffix = "-wal"
+
+var walSuffixes = []string{walLogSuffix, "-shm"}
+
+// listWALDatabasePaths returns path, and then the database whose log or index it can be.
+func listWALDatabasePaths(path object.Path) []object.Path {
+	for _, suffix := range walSuffixes {
+		if database, hasSuffix := strings.CutSuffix(string(path), suffix); hasSuffix {
+			return []object.Path{path, object.Path(database)}
+		}
+	}
+	return []object.Path{path}
+}
 
 func isWALHeader(data []byte) bool {
 	return len(data) >= sqliteHeaderLength && string(data[:len(sqliteMagic)]) == sqliteMagic && data[sqliteHeaderLength-1] == walReadVersion
@@ -44,13 +66,26 @@ func (l fileLock) isSQLiteLock() bool {
 
 // walClaim is this mount's claim on one database.
 type walClaim struct {
-	path object.Path
+	// paths are its keys in walClaimTable.byPath, and are guarded by mu.
+	paths []object.Path
 	// mu is held while the claim is taken or released. Its holder takes no openPath.mu.
 	mu sync.Mutex
-	// claims changes under mu, and is nil while the mount lacks the claim.
-	claims atomic.Pointer[claimSet]
+	// claims has a set for each of paths. It changes under mu, and is nil while the mount lacks the claim.
+	claims atomic.Pointer[[]*claimSet]
 	// holders is guarded by walClaimTable.mu. It has the lock owner whose close ends each hold, or 0 if only the RELEASE does.
 	holders map[*handle]uint64
+}
+
+func (c *walClaim) listClaimSets() []*claimSet {
+	if sets := c.claims.Load(); sets != nil {
+		return *sets
+	}
+	return nil
+}
+
+// hasMissedRenewals is false for a claim that is nil, or that the mount has not taken.
+func (c *walClaim) hasMissedRenewals() bool {
+	return c != nil && slices.ContainsFunc(c.listClaimSets(), func(set *claimSet) bool { return !set.areValid() })
 }
 
 // walClaimTable has the databases that have holders, or are being released. Its zero value is ready for use.
@@ -71,22 +106,27 @@ func (t *walClaimTable) addHolder(path object.Path, h *handle, lockOwner uint64,
 		if t.byPath == nil {
 			t.byPath = map[object.Path]*walClaim{}
 		}
-		claim = &walClaim{path: path, holders: map[*handle]uint64{}}
+		claim = &walClaim{paths: []object.Path{path}, holders: map[*handle]uint64{}}
 		t.byPath[path] = claim
 	}
 	if claim != nil {
 		claim.holders[h] = lockOwner
 		h.walClaim.Store(claim)
+		h.wasWALHolder.Store(true)
 	}
 	return claim
 }
 
+func (t *walClaimTable) findClaim(path object.Path) *walClaim {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.byPath[path]
+}
+
 // addCompanion follows the open of path for writing, which can be the log or the index of a claimed database.
 func (t *walClaimTable) addCompanion(path object.Path, h *handle) {
-	for _, suffix := range walSuffixes {
-		if database, hasSuffix := strings.CutSuffix(string(path), suffix); hasSuffix {
-			t.addHolder(object.Path(database), h, 0, false)
-		}
+	for _, database := range listWALDatabasePaths(path)[1:] {
+		t.addHolder(database, h, 0, false)
 	}
 }
 
@@ -102,6 +142,27 @@ func (t *walClaimTable) endHoldAtClose(h *handle, lockOwner uint64) {
 	}
 }
 
+// endWALHoldsAtUnlock ends the holds of the unlocking process that last only as long as its locks. SQLite can unlock through another
+// descriptor than it has locked through.
+func (f *fileSystem) endWALHoldsAtUnlock(request fileLock) {
+	if request.isFlock || request.Typ != syscall.F_UNLCK || request.End < sqlitePendingByte {
+		return
+	}
+	t, p := &f.walClaims, request.handle.path
+	claim := cmp.Or(request.handle.walClaim.Load(), t.findClaim(f.paths.getPath(p)))
+	if claim == nil || p.locks.containsFunc(func(l fileLock) bool { return l.isSQLiteLock() && l.owner == request.owner }) {
+		return
+	}
+	t.mu.Lock()
+	holders := maps.Clone(claim.holders)
+	t.mu.Unlock()
+	for h, lockOwner := range holders {
+		if h.path == p && lockOwner == request.owner && !h.hasSeenWALHeader.Load() {
+			t.endHold(h)
+		}
+	}
+}
+
 // endHold releases the claim of h if that was its last holder.
 func (t *walClaimTable) endHold(h *handle) {
 	claim := h.walClaim.Load()
@@ -110,21 +171,24 @@ func (t *walClaimTable) endHold(h *handle) {
 	}
 	claim.mu.Lock()
 	defer claim.mu.Unlock()
-	var released *claimSet
+	var released []*claimSet
 	t.mu.Lock()
 	h.walClaim.CompareAndSwap(claim, nil)
 	if delete(claim.holders, h); len(claim.holders) == 0 {
-		released = claim.claims.Swap(nil)
+		released = claim.listClaimSets()
+		claim.claims.Store(nil)
 	}
 	t.mu.Unlock()
-	if released != nil {
-		released.releaseClaims()
+	for _, set := range released {
+		set.releaseClaims()
 	}
 	// A connection that has arrived meanwhile waits for claim.mu, instead of finding the claim taken.
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(claim.holders) == 0 && t.byPath[claim.path] == claim {
-		delete(t.byPath, claim.path)
+	for _, path := range claim.paths {
+		if len(claim.holders) == 0 && t.byPath[path] == claim {
+			delete(t.byPath, path)
+		}
 	}
 }
 
@@ -135,34 +199,82 @@ func (f *fileSystem) checkWALClaimForLock(request fileLock) error {
 	if !request.isSQLiteLock() {
 		// SQLite repeats every failed lock of its index, so this must not wait for an outage.
 		isWrite := request.Typ == syscall.F_WRLCK && (request.Start == walWriteLockByte || request.Start == walCheckpointLockByte)
-		if claim != nil && isWrite {
-			if claims := claim.claims.Load(); claims != nil && !claims.areValid() {
-				return syscall.EAGAIN
-			}
+		if isWrite && claim.hasMissedRenewals() {
+			return syscall.EAGAIN
 		}
 		return nil
 	}
-	path, isWAL := f.paths.getPath(h.path), false
+	path, isWAL, isEmpty := f.paths.getPath(h.path), false, false
 	if f.IsReadOnly || path == "" {
 		return nil
 	}
-	if claim == nil && request.Start == sqlitePendingByte {
+	isEarlierLock := func(l fileLock) bool { return l.isSQLiteLock() && l.handle == h }
+	if claim == nil && !h.path.locks.containsFunc(isEarlierLock) {
 		header, err := f.readSQLiteHeader(h)
-		if isWAL = isWALHeader(header); err != nil {
+		if isWAL, isEmpty = isWALHeader(header), len(header) == 0; err != nil {
 			return err
 		}
 	}
-	return f.holdWALClaim(path, h, request.owner, isWAL)
+	return f.holdWALClaim(path, h, request.owner, isWAL, isEmpty)
 }
 
-// checkWALClaimForWrite covers a change to WAL mode. With locking_mode=EXCLUSIVE, no further lock follows it.
-func (f *fileSystem) checkWALClaimForWrite(h *handle, lockOwner uint64, data []byte, offset uint64) error {
-	if offset != 0 || !isWALHeader(data) {
-		return nil
+// checkWALClaimForWrite precedes a write(2), and reports whether that changes a database to WAL mode. With locking_mode=EXCLUSIVE,
+// no further lock follows that change, or precedes a commit.
+func (f *fileSystem) checkWALClaimForWrite(h *handle, lockOwner uint64, data []byte, offset uint64) (selectsWALMode bool, err error) {
+	if offset == 0 {
+		if err := f.checkWALClaimForJournal(f.paths.getPath(h.path), lockOwner); err != nil {
+			return false, err
+		}
 	}
 	isCallersLock := func(l fileLock) bool { return l.isSQLiteLock() && (l.owner == lockOwner || l.handle == h) }
-	if path := f.paths.getPath(h.path); path != "" && h.path.locks.containsFunc(isCallersLock) {
-		return f.holdWALClaim(path, h, lockOwner, true)
+	if offset != 0 || !isWALHeader(data) || !h.path.locks.containsFunc(isCallersLock) {
+		return false, f.confirmWALClaim(h.walClaim.Load())
+	}
+	path := f.paths.getPath(h.path)
+	if path == "" {
+		return false, nil
+	}
+	if err := f.holdWALClaim(path, h, lockOwner, true, false); err != nil {
+		return false, err
+	}
+	header, err := f.readSQLiteHeader(h)
+	return !isWALHeader(header) && !h.file.isImmutable.Load(), err // An immutable file has only one upload.
+}
+
+// checkWALClaimForJournal precedes a write of the header of path, which can be the rollback journal of a transaction of the process
+// lockOwner. A claim at that transaction's lock would also slow those that keep their journal in memory, and need no store.
+func (f *fileSystem) checkWALClaimForJournal(path object.Path, lockOwner uint64) error {
+	database, isJournal := strings.CutSuffix(string(path), "-journal")
+	if !isJournal {
+		return nil
+	}
+	p := f.paths.acquire(object.Path(database))
+	defer f.paths.release(p)
+	var writer *handle
+	isWriting := p.locks.containsFunc(func(l fileLock) bool {
+		writer = l.handle
+		return l.isSQLiteLock() && l.Typ == syscall.F_WRLCK && l.owner == lockOwner && l.handle.isWriter
+	})
+	if !isWriting || writer.walClaim.Load() != nil {
+		return nil
+	}
+	if err := f.holdWALClaim(object.Path(database), writer, lockOwner, false, true); err != nil {
+		return err
+	}
+	err := f.checkSharedFileIsCurrent(writer.file) // The previous holder can have replaced it since the lock.
+	if err != nil {
+		f.walClaims.endHold(writer)
+	}
+	return err
+}
+
+// checkWALClaimForRemoval fails if path belongs to a database whose claim another mount has taken. It must follow the choice of
+// the version to remove, which then is not a successor's, however long the mount is paused.
+func (f *fileSystem) checkWALClaimForRemoval(path object.Path) error {
+	for _, database := range listWALDatabasePaths(path) {
+		if err := f.confirmWALClaim(f.walClaims.findClaim(database)); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -178,13 +290,53 @@ func (f *fileSystem) checkWALClaimForUpload(s *sharedFile) error {
 
 // confirmWALClaim accepts a claim that is nil, or that the mount has not taken.
 func (f *fileSystem) confirmWALClaim(claim *walClaim) error {
-	if claim == nil {
+	if !claim.hasMissedRenewals() {
 		return nil
 	}
 	ctx, cancel := f.newRequestContext()
 	defer cancel()
-	if claims := claim.claims.Load(); claims != nil {
-		return claims.checkClaims(ctx)
+	for _, set := range claim.listClaimSets() {
+		if err := set.checkClaims(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkWALFilesAreCurrent fails if the store has another version of a file that a holder of claim has open, or commits in a log
+// that none has open, which SQLite may be about to delete. Every commit that another mount has stored has changed the log or the
+// database. It takes no openPath.mu, since an upload can be waiting for it.
+func (f *fileSystem) checkWALFilesAreCurrent(ctx context.Context, claim *walClaim) error {
+	f.walClaims.mu.Lock()
+	holders := slices.Collect(maps.Keys(claim.holders))
+	f.walClaims.mu.Unlock()
+	holdersByPath := map[object.Path][]*handle{}
+	for _, h := range holders {
+		if path := f.paths.getPath(h.path); path != "" {
+			holdersByPath[path] = append(holdersByPath[path], h)
+			if logPath := path + walLogSuffix; len(listWALDatabasePaths(path)) == 1 && holdersByPath[logPath] == nil {
+				holdersByPath[logPath] = nil
+			}
+		}
+	}
+	for path, holders := range holdersByPath {
+		if err := f.Client.Sync(ctx, path); err != nil {
+			return err
+		}
+		version, err := f.statFileContext(ctx, path)
+		if err != nil {
+			return err
+		}
+		isOutdated := func(h *handle) bool {
+			if h.reader != nil {
+				return h.reader.version.ETag != version.ETag
+			}
+			visible := h.path.visible.Load()
+			return visible == nil || visible.file != h.file || visible.etag != version.ETag
+		}
+		if slices.ContainsFunc(holders, isOutdated) || (holders == nil && version.Size > 0) {
+			return fmt.Errorf("%w, and another client may have changed s3://%s", errClaimHasExpired, path)
+		}
 	}
 	return nil
 }
@@ -204,13 +356,26 @@ func (f *fileSystem) readSQLiteHeader(h *handle) ([]byte, error) {
 	return header[:length], err
 }
 
-// holdWALClaim makes h a holder of the claim on path, and takes that if necessary. Unless isWAL, it only joins other holders.
-func (f *fileSystem) holdWALClaim(path object.Path, h *handle, lockOwner uint64, isWAL bool) error {
-	claim := f.walClaims.addHolder(path, h, lockOwner, isWAL)
+// holdWALClaim makes h a holder of the claim on path, and takes that if necessary. Unless isWAL or mayBecomeWAL, it only joins
+// other holders.
+func (f *fileSystem) holdWALClaim(path object.Path, h *handle, lockOwner uint64, isWAL, mayBecomeWAL bool) error {
+	isNewHolder := h.walClaim.Load() == nil
+	claim := f.walClaims.addHolder(path, h, lockOwner, isWAL || mayBecomeWAL)
 	if claim == nil {
 		return nil
 	}
+	if isWAL {
+		h.hasSeenWALHeader.Store(true)
+	}
 	err := f.acquireWALClaim(claim, h)
+	if err == nil && isNewHolder {
+		// A rename in progress can have missed the claim.
+		h.path.mu.Lock()
+		if h.path.path != "" {
+			err = f.addWALClaimPath(claim, h.path.path)
+		}
+		h.path.unlock()
+	}
 	if err == nil {
 		return f.confirmWALClaim(claim)
 	}
@@ -220,7 +385,7 @@ func (f *fileSystem) holdWALClaim(path object.Path, h *handle, lockOwner uint64,
 		return nil
 	case errors.Is(err, errClaimIsTaken):
 		if !h.wasRefusedWALClaim.Swap(true) {
-			f.Logger.Warn("refused a SQLite connection, since another mount has the database open in WAL mode", "path", path)
+			f.Logger.Warn("refused a SQLite connection, since another mount is writing the database, or has it open in WAL mode", "path", path)
 		}
 		return syscall.EAGAIN
 	}
@@ -236,11 +401,72 @@ func (f *fileSystem) acquireWALClaim(claim *walClaim, h *handle) error {
 	if claim.claims.Load() != nil {
 		return nil
 	}
-	claims, err := f.takeClaims(false, claim.path+"/")
+	var sets []*claimSet
+	for _, path := range claim.paths {
+		set, err := f.takeWALClaimSet(claim, path)
+		if err != nil {
+			for _, taken := range sets {
+				taken.releaseClaims()
+			}
+			return err
+		}
+		sets = append(sets, set)
+	}
+	claim.claims.Store(&sets)
+	return nil
+}
+
+func (f *fileSystem) takeWALClaimSet(claim *walClaim, path object.Path) (*claimSet, error) {
+	set, err := f.takeClaims(false, func(ctx context.Context) error { return f.checkWALFilesAreCurrent(ctx, claim) }, path+"/")
 	if err != nil {
-		claims.releaseClaims()
+		set.releaseClaims()
+		return nil, err
+	}
+	return set, nil
+}
+
+// claimWALDestinations precedes a move, whose paths are locked. It fails with EBUSY if an open database would replace another.
+func (f *fileSystem) claimWALDestinations(pairs []transfer.Pair) error {
+	for _, pair := range pairs {
+		err := f.checkWALClaimForRemoval(pair.Source)
+		if claim := f.walClaims.findClaim(pair.Source); claim != nil && err == nil {
+			err = f.addWALClaimPath(claim, pair.Destination)
+		}
+		if errors.Is(err, errClaimIsTaken) {
+			f.Logger.Warn("refused the rename of an open SQLite database, since a claim is taken", "path", pair.Source, "destination", pair.Destination)
+			return syscall.EBUSY
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addWALClaimPath extends claim to path, unless the mount has not taken it. The earlier paths stay, since SQLite goes on using them.
+func (f *fileSystem) addWALClaimPath(claim *walClaim, path object.Path) error {
+	claim.mu.Lock()
+	defer claim.mu.Unlock()
+	if claim.claims.Load() == nil || slices.Contains(claim.paths, path) {
+		return nil
+	}
+	t := &f.walClaims
+	t.mu.Lock()
+	isTaken := t.byPath[path] != nil
+	if !isTaken {
+		t.byPath[path] = claim
+	}
+	t.mu.Unlock()
+	if isTaken {
+		return errClaimIsTaken
+	}
+	set, err := f.takeWALClaimSet(claim, path)
+	if err != nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		delete(t.byPath, path)
 		return err
 	}
-	claim.claims.Store(claims)
+	claim.paths = append(claim.paths, path)
+	claim.claims.Store(new(append(slices.Clip(claim.listClaimSets()), set)))
 	return nil
 }

@@ -45,6 +45,8 @@ func TestWALDatabaseHasOneMount(t *testing.T) {
 	f.runInDirectory("unstored-log", testClaimOutlastsUnstoredLog)
 	f.runInDirectory("change-to-wal-mode", testChangeToWALMode)
 	f.runInDirectory("outdated-connection", testOutdatedConnectionKeepsNoClaim)
+	f.runInDirectory("two-creators", testDatabaseHasOneCreator)
+	f.runInDirectory("two-journals", testDatabaseHasOneJournal)
 	f.runInDirectory("other-files", testOtherFilesNeedNoClaim)
 }
 
@@ -112,13 +114,41 @@ func testOutdatedConnectionKeepsNoClaim(f fixture) {
 	f.checkEqual("the count of claims", fmt.Sprint(f.countClaims()), "0")
 }
 
+// A creator that is refused only after it has stored its journal cannot roll that back, so a later connection does.
+func testDatabaseHasOneCreator(f fixture) {
+	first, second := f.open("db", os.O_RDWR|os.O_CREATE), f.startOwnMount().open("db", os.O_RDWR|os.O_CREATE)
+	f.check(lockByte(first, unix.F_WRLCK, pendingByte))
+	f.checkError(lockByte(second, unix.F_RDLCK, pendingByte), syscall.EAGAIN)
+	f.write(first, rollbackHeader)
+	f.check(errors.Join(first.Sync(), lockByte(first, unix.F_UNLCK, pendingByte)))
+	f.checkEqual("the count of claims after the unlock", fmt.Sprint(f.countClaims()), "0")
+	f.checkError(lockByte(second, unix.F_RDLCK, pendingByte), syscall.ESTALE)
+}
+
+// Two mounts change an existing database to WAL mode at once. The journal of the second would stay hot.
+func testDatabaseHasOneJournal(f fixture) {
+	other := f.startOwnMount()
+	f.put("db", []byte(rollbackHeader))
+	first, second := f.open("db", os.O_RDWR), other.open("db", os.O_RDWR)
+	f.check(errors.Join(lockByte(first, unix.F_WRLCK, pendingByte+1), lockByte(second, unix.F_WRLCK, pendingByte+1)))
+	f.write(f.open("db-journal", os.O_RDWR|os.O_CREATE), "journal")
+	journal := other.open("db-journal", os.O_RDWR|os.O_CREATE)
+	_, err := unix.Pwrite(int(journal.Fd()), []byte("journal"), 0)
+	f.checkError(err, syscall.EAGAIN)
+	f.write(first, walHeader)
+	f.check(first.Close())
+	_, err = unix.Pwrite(int(journal.Fd()), []byte("journal"), 0)
+	f.checkError(err, syscall.ESTALE)
+	f.waitForReleasedClaims()
+}
+
 func testOtherFilesNeedNoClaim(f fixture) {
 	f.put("rollback", []byte(rollbackHeader))
 	f.put("empty", nil)
-	for _, key := range []string{"rollback", "empty"} {
-		for _, flags := range []int{os.O_RDONLY, os.O_RDWR} {
-			f.check(lockByte(f.open(key, flags), unix.F_RDLCK, pendingByte))
-		}
+	for _, flags := range []int{os.O_RDONLY, os.O_RDWR} {
+		f.check(lockByte(f.open("rollback", flags), unix.F_RDLCK, pendingByte))
+		empty := f.open("empty", flags)
+		f.check(errors.Join(lockByte(empty, unix.F_RDLCK, pendingByte), lockByte(empty, unix.F_UNLCK, pendingByte)))
 	}
 	f.write(f.open("copy", os.O_RDWR|os.O_CREATE), walHeader)
 	f.put("db", []byte(walHeader))

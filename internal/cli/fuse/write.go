@@ -13,8 +13,12 @@ import (
 func (f *fileSystem) Write(_ <-chan struct{}, in *gofuse.WriteIn, data []byte) (uint32, gofuse.Status) {
 	h := f.handles.get(in.Fh)
 	s, offset, isMapped := h.file, int64(in.Offset), in.WriteFlags&gofuse.WRITE_CACHE != 0
-	if err := f.checkWALClaimForWrite(h, in.LockOwner, data, in.Offset); err != nil {
-		return 0, f.toStatus("write", f.paths.getPath(h.path), err)
+	selectsWALMode := false
+	if !isMapped {
+		var err error
+		if selectsWALMode, err = f.checkWALClaimForWrite(h, in.LockOwner, data, in.Offset); err != nil {
+			return 0, f.toStatus("write", f.paths.getPath(h.path), err)
+		}
 	}
 	h.path.mu.Lock()
 	defer h.path.unlock()
@@ -50,7 +54,7 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *gofuse.WriteIn, data []byte) (
 		s.dropStream()
 	}
 	// The kernel sends no FSYNC for a synchronous write that bypasses the page cache. O_SYNC includes O_DSYNC.
-	if err == nil && in.Flags&syscall.O_DSYNC != 0 {
+	if err == nil && (in.Flags&syscall.O_DSYNC != 0 || selectsWALMode) {
 		err = f.storeLocked(s, causeRequest)
 	}
 	return uint32(len(data)), f.toStatus("write", h.path.path, err)

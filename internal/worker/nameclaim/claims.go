@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/loxbridge/ringcache/internal/auth"
@@ -86,7 +87,7 @@ func (c Claims) serveRequest(ctx context.Context, request native.ClaimRequest) (
 		}
 	}
 	stored, err := c.readClaim(ctx, path)
-	isFree := stored.etag.IsZero() || stored.isExpired
+	isFree := stored.etag.IsZero() || stored.isExpired || slices.Contains(request.UnreleasedTokens, stored.token)
 	if mayTake := request.Action == native.ClaimAcquire && isFree; err != nil || (stored.token != request.Token && !mayTake) {
 		return false, err
 	}

@@ -73,6 +73,24 @@ func (s *memoryStore) List(context.Context, object.ListRequest) (object.ListPage
 	return page, nil
 }
 
+func TestUnreleasedTokenIsReplacedOnlyByItsSender(t *testing.T) {
+	claims := Claims{Store: &memoryStore{objects: map[object.Path]storedObject{}}, Control: "control/"}
+	for index, step := range []struct {
+		request  native.ClaimRequest
+		expected bool
+	}{
+		{native.ClaimRequest{Token: "first"}, true},
+		{native.ClaimRequest{Token: "other", UnreleasedTokens: []string{"unknown"}}, false},
+		{native.ClaimRequest{Token: "second", UnreleasedTokens: []string{"unknown", "first"}}, true},
+		{native.ClaimRequest{Token: "first", Action: native.ClaimRelease}, false},
+		{native.ClaimRequest{Token: "second", Action: native.ClaimRenew}, true},
+	} {
+		if isHeld, err := claims.serveRequest(t.Context(), step.request); isHeld != step.expected || err != nil {
+			t.Fatalf("step %d returned %t and %v, expected %t", index, isHeld, err, step.expected)
+		}
+	}
+}
+
 func TestOneTokenHasClaimUntilReleaseOrExpiry(t *testing.T) {
 	backend := &memoryStore{objects: map[object.Path]storedObject{}}
 	claims, expirySeconds := Claims{Store: backend, Control: "control/"}, int64(native.ClaimExpiry/time.Second)
