@@ -224,3 +224,25 @@ func TestScriptRepeatedInternalListingAsksTheStoreOnlyForItsFirstPage(t *testing
 	s.list(request)
 	s.expectBranch("first_listing_checked")
 }
+
+// A mount lists a directory for each lookup and stat of it, and reads its first key for a stat of its parent.
+func TestScriptRepeatedInternalListingOfADirectoryTakesNoList(t *testing.T) {
+	for _, delimiter := range []string{"", "/"} {
+		s := newScript(t, 3)
+		s.putDirectly(s.addKey("d/a"))
+		request := newQuery("d/", "/")
+		request.MaxKeys, request.IsInternal = 1, true
+		s.list(request)
+		previousCount := s.traffic.storeRequests[storeList]
+		s.list(request)
+		request.MaxKeys = object.StorePageSize
+		s.list(request)
+		if count := s.traffic.storeRequests[storeList] - previousCount; count != 0 {
+			t.Errorf("the repeated internal listings took %d LISTs, expected 0", count)
+		}
+		s.putDirectly(s.addKey("d/b"))
+		s.wait(time.Millisecond)
+		s.list(newQuery("d/", delimiter))
+		s.expectBranch("first_listing_checked")
+	}
+}

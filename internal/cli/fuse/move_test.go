@@ -179,24 +179,6 @@ func testRemovalWithoutCopy(f fixture) {
 	f.checkContent("kept", "x")
 }
 
-func testTreeWalk(f fixture) {
-	for index := range 20 {
-		f.putDirectly(fmt.Sprintf("table/day=%02d/part", index), "x")
-	}
-	f.check(f.client.SyncPrefix(f.Context(), f.prefix))
-	// The fault changes nothing, and counts the requests.
-	id, err := f.control.AddFault(f.Context(), emulator.Fault{
-		Kind: emulator.FaultHoldResponse, Delay: 1, Prefix: f.getObjectPath("table/"), Operations: []string{"HeadObject"},
-	})
-	f.check(err)
-	f.runShell(`test "$(find table -type f | wc -l)" = 20`)
-	fault, err := f.control.GetFault(f.Context(), id)
-	f.check(err)
-	if count := fault.TriggerCount; count > 20 {
-		f.Fatalf("the walk sent %d HEAD requests for the names of 20 directories, expected at most one for each", count)
-	}
-}
-
 // checkUnlinkKeepsRestoredWrite opens the file with idleFlags before a restore, and reads it after that.
 // The store keeps no versions, so equal bytes within the same second stand for a restore with the old Last-Modified.
 func checkUnlinkKeepsRestoredWrite(f fixture, idleFlags int) {

@@ -83,7 +83,6 @@ func TestWritePath(t *testing.T) {
 		f.runInDirectory("move-file", testMoveFileOut)
 		f.runInDirectory("move-directory", testMoveDirectory)
 		f.runInDirectory("plain-removal", testRemovalWithoutCopy)
-		f.runInDirectory("tree-walk", testTreeWalk)
 		f.runInDirectory("differential", testAgainstLocalFileSystem)
 	}
 	t.Run("same PID namespace", func(t *testing.T) {

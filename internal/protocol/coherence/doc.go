@@ -75,7 +75,7 @@
 //     only as far as the store has listed it, and only to the end of a view of its own listing. Its other slices are read
 //     like those of a later page. So is a page with a start-after, which is how ListObjects (version 1) continues. A later
 //     page asks the store like the first, unless its view is that of a client's listing of the directory. An internal
-//     listing's later page is repeated only by another internal listing.
+//     listing's page is repeated only by another internal listing, and its first page only if it has a delimiter.
 //   - R14 Commit marker. Whatever its age, a marker's version is dirty in every view, and no owner or page serves it,
 //     until the home of the marker's directory has confirmed it. For a version that it has not, the home syncs the
 //     directory, and records it once no further write can get that fingerprint. While it has the record, it shares the

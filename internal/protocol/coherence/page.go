@@ -26,7 +26,8 @@ type pageReader struct {
 	// listedPages has the pages for which a client's listing has asked the store within two stalenesses, or was a
 	// repetition, each with the position at which the store's responses ended. Forgetting one costs a LIST (R13).
 	listedPages expiringMap[pageKey, object.Path]
-	// internalPages is listedPages for the later pages of internal listings, and answers only those.
+	// internalPages is listedPages for internal listings, and answers only those. It lacks the first page of a listing without
+	// a delimiter, so that each preload finds the latest upload.
 	internalPages expiringMap[pageKey, object.Path]
 	// forwardCounts has the first pages that were forwarded to other workers in the last second.
 	forwardCounts expiringMap[object.Query, *int]
@@ -251,7 +252,7 @@ func (r *pageRead) limitRepetition(found *slice) {
 func (pr *pageReader) recordListedPage(r *pageRead, end object.Path, now clock.Time) {
 	if r.isRecorded() {
 		pr.extendListedPage(r.start.getKey(), end, now)
-	} else if r.isInternal && r.start.hasToken {
+	} else if r.isInternal && (r.start.hasToken || r.query.Delimiter != "") {
 		previousEnd, _ := pr.internalPages.get(r.start.getKey(), now)
 		pr.internalPages.set(r.start.getKey(), max(previousEnd, end), now)
 	}
