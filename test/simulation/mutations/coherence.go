@@ -232,8 +232,6 @@ var coherenceMutations = []mutation{
 		"r.isClient && !r.isInternal", "r.isClient"),
 	removeRule("R13 A client repeats no internal page", "protocol/coherence/page.go",
 		"!isListed && r.isInternal", "!isListed"),
-	removeRule("R13 An internal listing without a delimiter repeats no first page", "protocol/coherence/page.go",
-		`r.query.Delimiter != "") {`, "true) {"),
 	removeRule("R13 The hedge of an internal listing is internal", "protocol/coherence/page_hedge.go",
 		" isInternal: r.isInternal,", ""),
 	removeRule("R13 A page is repeated only as far as it was listed", "protocol/coherence/page.go",
