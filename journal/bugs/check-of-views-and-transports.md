@@ -10,9 +10,12 @@ Clients wrote directly and through the cache. No answer was wrong or older than 
 | 5 | 4 million | 9 kills, pauses, isolations and drains | 64,781 | 22.9 of 30 s |
 | 5, with added event counters | 8 and 10 million | 39, also slow workers and cut links. 434 offers, of which 33 ended in an error other than a refusal; 672 level refreshes | 42,934 | 27.5 of 30 s |
 | 24 in three zones, TLS | 400,000 | 6: a zone's loss, and kills up to 2 s apart. Only 4 `reopen` messages | 20,241 | 21.6 of 30 s |
-| 4, TLS, send buffers of 16 KiB | 40,000 | 8, and an https proxy that cut, delayed or reframed 3% of the store's responses to reads | 36,145 | 4.3 of 5 s |
+| 70 in three zones | 1 million | 7 of those, and pauses. 66 `reopen` messages | 9,862 | 22.3 of 30 s |
+| 4, TLS, send buffers of 16 KiB | 40,000 | 8, and an https proxy that cut, delayed or reframed 3% of the store's responses to reads | 35,555 | 4.3 of 5 s |
 
-In the last row, the checker could not verify 152 reads: it lacked the ETag that a rewrite of equal bytes gets as one part. It was not run again with that ETag.
+An earlier run of the last row reported 152 violations, all for one ETag. The checker lacked the ETag that a rewrite of equal bytes gets as one part, and the row is the run after that was added.
+
+A ring of 72 with TLS overloaded the five cores at its start. One worker left for a stall, and was not ready 60 s later, so that run recorded nothing. The earlier build was not compared.
 
 ## Also held
 - 3,000 simulator seeds, with the thresholds lowered so that small rings offer views (360 seeds), level their refreshes (123) and await reopenings (210).
