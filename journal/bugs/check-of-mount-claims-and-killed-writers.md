@@ -16,12 +16,13 @@ the times of a mount's own uploads, a file's rename must delete what it copied, 
 | An open WAL connection through a store outage of 28 s | Commits failed from 10 s on, resumed afterwards, and none was lost |
 | `ls -t` after late closes in reverse order, of small, empty, multipart and nested files | The order of creation in all four cases, against two before |
 
-After SIGTERM with files still open, a mount leaves its claims to expire, as after a crash. The manual mentions only the crash.
-In one of eight runs with a mount paused for 40 s, it served nothing afterwards and had logged nothing. That run did not record whether its process was alive, and the cause is unknown.
+After SIGTERM with files still open, a mount leaves its claims to expire, as after a crash.
+In one of eight runs with a mount paused for 40 s, it served nothing afterwards and had logged nothing. That run did not record whether its process was alive. It was detached from its shell, and the likely cause is SIGHUP, which the kernel sends to a process group that is orphaned while a member is stopped.
+The developer reproduced the symptom: when the launching shell exited during the pause, 12 of 12 mounts ended by SIGHUP without a log line. With the shell alive, 24 of 24 resumed, and six mounts survived about 1,500 short pauses each. The first guess, an error in the request loop, was not seen.
 
 **Changed tests.** The changes follow from the fixes, and the tests that were marked are at least as strict now. Two lose coverage:
 
-- `TestDroppedContent/exit-in-outage` now uses commit markers. Nothing replaced its bound for other new files, which no longer holds.
+- `TestDroppedContent/exit-in-outage` now uses commit markers. `exit-with-held-new-files` has since restored its bound for other new files.
 - The deleted test of the split index took no lock, so the claim could not satisfy it. Its replacement is right for the default VFS, but the split remains possible wherever the claim is missing.
 
 **Not run.** Clock skew, `rsync`, limited keys, network partitions, SQLCipher and LevelDB.
