@@ -1,4 +1,4 @@
-# Behind a firewall that forgets idle flows, writes fail (open)
+# Behind a firewall that forgets idle flows, writes fail
 
 **Found by** the tester of the cheaper idle connections. It is new with them.
 
@@ -9,4 +9,7 @@ With a flow timeout of an hour, with 0.2.0 and before the change, no request too
 **Cause.** Keep-alives now start after 150 s instead of 15 s, and a client keeps an idle connection for 120 s. It pools up to 64 connections for the streams to each worker.
 `handleStall` does not close them when one has been silent, so a write tries one after another, for 1.4 s each.
 
-**Test.** `TestKnownIssueEachDroppedIdleStreamCostsATimeout`.
+**Fix.** The first timeout closes all idle streams to that worker. A worker that was merely busy gets new handshakes for them, two at a time.
+Keep-alives stay off, for [their cost](../idle-connections.md), so the first call to each worker still waits for one timeout. The manual states that.
+
+**Test.** `TestOneTimeoutClosesAllIdleStreams`.

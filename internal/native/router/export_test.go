@@ -36,3 +36,6 @@ func (r *Router) PollRing() { r.refreshRing(false, 0) }
 
 // IsRingWatched reports whether enough members hold a watch of the router's ring.
 func (r *Router) IsRingWatched() bool { return r.table.Load().isWatched() }
+
+// HasAllRefusalSlots reports whether no request holds a refusal slot. It acquires them all.
+func (r *Router) HasAllRefusalSlots() bool { return r.refusalSlots.TryAcquire(maxRefusedS3Requests) }

@@ -29,7 +29,9 @@ func (r *Router) UploadPart(ctx context.Context, upload object.Upload, partNumbe
 		if !reader.rewind() {
 			return etag, hideRoutingError(err)
 		}
-		if err = r.waitToRetry(ctx, new(retrier), r.table.Load(), worker, err); err != nil {
+		state := r.newRetrier()
+		err = r.waitToRetry(ctx, &state, r.table.Load(), worker, err)
+		if r.finishRetries(&state); err != nil {
 			return etag, err
 		}
 	}

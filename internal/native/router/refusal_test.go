@@ -138,3 +138,22 @@ func TestWriteOutlastsShortOverflow(t *testing.T) {
 		}
 	}
 }
+
+func TestPartOutlastsShortOverflow(t *testing.T) {
+	t.Parallel()
+	for _, isS3 := range []bool{false, true} {
+		routes, callCount := startRefusingCluster(t, object.ErrAdmissionRefused, 1)
+		backend := object.Backend(routes)
+		if isS3 {
+			backend = bindS3Caller(routes)
+		}
+		// The repeated call finds no such upload.
+		_, err := backend.UploadPart(t.Context(), object.Upload{Path: testPath, ID: "unknown"}, 1, object.Body{Reader: strings.NewReader("x"), Size: 1})
+		if errors.Is(err, object.ErrThrottled) || callCount.Load() != 2 {
+			t.Errorf("UploadPart returned %v after %d calls, expected another result than ErrThrottled after 2", err, callCount.Load())
+		}
+		if !routes.HasAllRefusalSlots() {
+			t.Error("UploadPart has not released its refusal slot")
+		}
+	}
+}

@@ -181,6 +181,7 @@ func (c *Client) handleStall(isSilent bool) {
 		c.onStall()
 	}
 	if isSilent {
+		c.closeIdleStreams()
 		c.visitClassConnections(func(open *connection) { open.timeOutCallsIfConnecting() })
 	}
 }

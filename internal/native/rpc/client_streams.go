@@ -122,3 +122,14 @@ func (c *Client) releaseStream(stream *connection) {
 		c.grantStreamsLocked()
 	}
 }
+
+// closeIdleStreams follows a timeout. A firewall that has forgotten one idle connection has forgotten the others, and each would
+// cost another timeout.
+func (c *Client) closeIdleStreams() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, stream := range c.idleStreams {
+		stream.fail(errIdle)
+	}
+	c.idleStreams = nil
+}

@@ -240,6 +240,12 @@ func (w *Worker) Put(ctx context.Context, path object.Path, body object.Body, op
 	return etag, w.runHook(ctx, "Put", path, err)
 }
 
+// UploadPart implements object.Writer.
+func (w *Worker) UploadPart(ctx context.Context, upload object.Upload, partNumber int, body object.Body) (object.ETag, error) {
+	etag, err := w.Storage.UploadPart(ctx, upload, partNumber, body)
+	return etag, w.runHook(ctx, "UploadPart", upload.Path, err)
+}
+
 // Delete implements object.Writer.
 func (w *Worker) Delete(ctx context.Context, path object.Path, options object.MutationOptions) error {
 	return w.runHook(ctx, "Delete", path, w.Storage.Delete(ctx, path, options))

@@ -7,12 +7,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/loxbridge/ringcache/internal/native/rpc"
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
 )
 
 // A firewall drops the packets of the flows that it has forgotten, and passes new ones.
-func TestKnownIssueEachDroppedIdleStreamCostsATimeout(t *testing.T) {
+func TestOneTimeoutClosesAllIdleStreams(t *testing.T) {
 	t.Parallel()
 	const idleStreamCount = 3
 	server, upstream := startServer(t, rpc.ServerConfig{})
@@ -31,6 +30,5 @@ func TestKnownIssueEachDroppedIdleStreamCostsATimeout(t *testing.T) {
 	defer oldFlows.SetSilent(false)
 	firewall.Redirect(upstream)
 	_ = client.Stream(t.Context(), rpc.NewCall(methodEcho), nil, nil) // This one may time out.
-	err := client.Stream(t.Context(), rpc.NewCall(methodEcho), nil, nil)
-	knownissue.Check(t, err == nil, "after one idle stream has timed out, the next stream uses a new connection")
+	check(t, client.Stream(t.Context(), rpc.NewCall(methodEcho), nil, nil))
 }
