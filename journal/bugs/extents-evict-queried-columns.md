@@ -9,6 +9,7 @@
 | Pages only, at d893da3a | 113 | 12 | 6 | 0 |
 | Extents, two runs | 618, 609 | 431, 438 | 359, 343 | 264 to 507 |
 | Extents, with 256 MiB and a disk tier of 400 MiB | 557 | 263 | 255 | 146 to 278 |
+| Extents, with a quota of 200 MiB | 647 | 44 | 20 | 10 to 277 |
 | Extents, a table of 128 MiB | 128 | 0 | 0 | 0 |
 
 So the store can send more than it would without a cache. A similar stream over S3 took 1,065 GETs and 3.4 GB in 15 s where pages took none, and its mean rose from 16 to 71 ms. No answer was wrong.
