@@ -21,8 +21,8 @@ Six clusters ran at once on an idle machine of 32 cores, five cores each, three 
 |---|---|---|---|
 | Before | 105.7, 103.9, 110.8 | 2.6, 2.4, 3.4 | |
 | **TLS on the poller** | 90.1, 91.5, 98.2 | 2.6, 2.6, 3.9 | The base of the rows below |
-| [**LISTs on the caller's goroutine**](shared-store-connections.md) | 85.2, 84.0, 88.6 | 2.4, 2.4, 3.4 | Measured without the exchange of idle connections |
-| Only raw system calls under `net/http` | 87.9, 91.1, 92.0 | 2.4, 2.5, 4.1 | Not kept: the row above includes them |
+| [**LISTs on the caller's goroutine**](shared-store-connections.md) | 85.2, 84.0, 88.6 | 2.4, 2.4, 3.4 | Measured without the exchange of idle connections. **Removed later** for a bug |
+| Only raw system calls under `net/http` | 87.9, 91.1, 92.0 | 2.4, 2.5, 4.1 | Not kept: the row above included them |
 | Prefetch of the watches before their scan | 94.2, 90.1, 96.3 | 2.7, 2.4, 3.9 | Not kept |
 | A profile-guided build | 96.9, 93.6, 98.4 | 2.5, 2.7, 3.8 | Not kept |
 
@@ -48,7 +48,7 @@ Six clusters ran at once on an idle machine of 32 cores, five cores each, three 
 | Over S3: store requests per 1,000 | 6.35, 5.96, 6.22 | 6.33, 6.18, 6.27 |
 | Its µs per operation; p99, ms | 282, 270, 271; 1.51, 1.43, 1.41 | 281, 273, 275; 1.47, 1.47, 1.45 |
 
-**The goal of 64 µs is missed.**
+**The goal of 64 µs is missed.** These figures and the profile below include the LISTs' own pool, which [has since been removed](shared-store-connections.md#why-it-was-removed). Without it, expect about 7 µs more.
 
 ## Design
 

@@ -94,7 +94,7 @@ func startAttempt(ctx context.Context, admitted *call, timeout time.Duration) *a
 
 func (a *attempt) recordConnection(info httptrace.GotConnInfo) {
 	a.hasConnected.Store(true)
-	a.isConnectionReused.Store(info.Reused || wasUsedForListing(info.Conn))
+	a.isConnectionReused.Store(info.Reused)
 }
 
 func (a *attempt) finish() {

@@ -76,12 +76,9 @@ type Client struct {
 
 // clientState is what the Clients of all callers and handles share.
 type clientState struct {
-	config Config
-	sdk    *s3.Client
-	direct directSender
-	// lister is direct, on the connections of listPool.
-	lister      directSender
-	listPool    connectionPool
+	config      Config
+	sdk         *s3.Client
+	direct      directSender
 	regions     *regionResolver
 	signer      *skewSigner
 	credentials *credentialsProvider
@@ -153,11 +150,7 @@ func New(ctx context.Context, settings Config) (*Client, error) {
 	if settings.TLS != nil {
 		transport.TLSClientConfig = settings.TLS.Clone()
 	}
-	lists := newListTransport(configureTransport(transport))
-	client := newClient(settings, options, transport, lists.others)
-	client.listPool = lists
-	client.lister.transport = settings.wrapPool(client.listPool)
-	return client, nil
+	return newClient(settings, options, configureTransport(transport), transport), nil
 }
 
 // configureTransport selects HTTP/1.1, on which net/http resends a mutation only if it has written none of it.
@@ -190,7 +183,6 @@ func newClient(settings Config, options s3.Options, transport *http.Transport, p
 	options.HTTPClient = smithyhttp.ClientDoFunc(validated.RoundTrip) // follows no redirect
 	return &Client{clientState: &clientState{
 		config: settings, sdk: s3.New(options), direct: directSender{options, validated}, pool: pool,
-		lister: directSender{options, validated}, listPool: pool,
 		regions: options.EndpointResolverV2.(*regionResolver), signer: options.HTTPSignerV4.(*skewSigner), transport: transport,
 		credentials: options.Credentials.(*credentialsProvider), retryBudget: newRetryBudget(), unquotesETags: new(atomic.Bool),
 		scheduler: scheduler.New(systemHost{}, settings.MaxQueueLength),
@@ -231,7 +223,6 @@ func (c *Client) GetEstimate(path object.Path) scheduler.Estimate {
 // Close closes the idle connections.
 func (c *Client) Close() {
 	c.pool.CloseIdleConnections()
-	c.listPool.CloseIdleConnections()
 }
 
 // bucketPattern excludes ARNs, which the SDK would send to another host, and "..", which a store might resolve.

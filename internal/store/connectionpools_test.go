@@ -6,8 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"runtime/pprof"
-	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -83,20 +82,50 @@ func TestRequestsOfAllKindsShareOneConnection(t *testing.T) {
 	}
 }
 
-// net/http has two goroutines for each of its connections.
-func TestHeadsStartNoGoroutines(t *testing.T) {
+// The first HEAD holds the only connection until the second has begun a dial that never completes.
+func TestDialingHeadTakesIdleConnection(t *testing.T) {
 	isolateConfiguration(t)
-	client := connectToMock(t, Config{}, func(response http.ResponseWriter, _ *http.Request) { sendObjectHeaders(response) })
-	pprof.Do(t.Context(), pprof.Labels("test", t.Name()), func(ctx context.Context) {
-		if _, err := client.Head(ctx, amazonPath); err != nil {
-			t.Fatal(err)
+	firstArrived, dialStarted := make(chan struct{}), make(chan struct{})
+	var hasRequest atomic.Bool
+	client := connectToMock(t, Config{}, func(response http.ResponseWriter, request *http.Request) {
+		if !hasRequest.Swap(true) {
+			close(firstArrived)
+			select {
+			case <-dialStarted:
+			case <-request.Context().Done():
+			}
 		}
+		sendObjectHeaders(response)
 	})
-	var profile strings.Builder
-	_ = pprof.Lookup("goroutine").WriteTo(&profile, 1) // A Builder does not fail.
-	for stack := range strings.SplitSeq(profile.String(), "\n\n") {
-		if strings.Contains(stack, t.Name()) && strings.Contains(stack, "net/http.(*persistConn)") {
-			t.Errorf("a HEAD has left a goroutine, expected none:\n%s", stack)
+	dial, reportDial := client.transport.DialContext, sync.OnceFunc(func() { close(dialStarted) })
+	client.transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if !hasRequest.Load() {
+			return dial(ctx, network, address)
 		}
+		reportDial()
+		select {
+		case <-ctx.Done():
+		case <-t.Context().Done():
+		}
+		return nil, &net.OpError{Op: "dial", Net: network, Err: context.DeadlineExceeded}
+	}
+	firstResult := make(chan error, 1)
+	go func() {
+		_, err := client.Head(t.Context(), amazonPath)
+		firstResult <- err
+	}()
+	select {
+	case <-firstArrived:
+	case err := <-firstResult:
+		t.Fatalf("the first HEAD returned %v, expected it to wait for the second", err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*defaultReadTimeout) // includes a retry
+	defer cancel()
+	_, err := client.Head(ctx, amazonPath)
+	if firstErr := <-firstResult; firstErr != nil {
+		t.Fatal(firstErr)
+	}
+	if err != nil {
+		t.Errorf("the second HEAD returned %v, expected it to take the connection of the first", err)
 	}
 }

@@ -45,7 +45,7 @@ func (c *Client) sendList(ctx context.Context, request object.ListRequest) (page
 	timing.StartedAt, err = c.sendRead(ctx, operationList, request.Prefix, func(current *attempt) error {
 		httpRequest := newRequest(http.MethodGet, object.WriteConditions{})
 		httpRequest.URL.RawQuery = query
-		response, err := c.lister.open(current.ctx, object.NewPath(request.Prefix.Bucket(), ""), httpRequest)
+		response, err := c.direct.open(current.ctx, object.NewPath(request.Prefix.Bucket(), ""), httpRequest)
 		if err != nil {
 			return err
 		}

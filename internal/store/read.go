@@ -59,7 +59,7 @@ func (c *Client) sendHeadWith(
 	startedAt, err = c.sendRead(ctx, operationHead, path, func(current *attempt) error {
 		request := newRequest(http.MethodHead, object.WriteConditions{})
 		change(request)
-		response, err := c.lister.send(current.ctx, path, request)
+		response, err := c.direct.send(current.ctx, path, request)
 		if err != nil {
 			return err
 		}

@@ -41,4 +41,4 @@ keep `LacksConnections` false, so the worker does not drain.
 **Rejected.** `listTransport` could have passed a request to the other pool when its dial failed. By reading, after a dial that times out that pool would dial again,
 so failures would come further apart than `connectionFailureRetention` assumes, and `LacksConnections` could lapse between them.
 
-**Cost.** The [gain of the second pool](../cost-of-an-operation.md), which was 115 against 111 µs per operation in one pair of runs. [A later design](../shared-store-connections.md) regained it.
+**Cost.** The [gain of the second pool](../cost-of-an-operation.md), which was 115 against 111 µs per operation in one pair of runs. [A later design](../shared-store-connections.md) regained it, and was removed for [another bug](dialing-heads-ignore-idle-connections.md).

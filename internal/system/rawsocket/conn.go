@@ -99,15 +99,6 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// DiscardInput reports, without waiting, whether input, its end or an error has arrived. It consumes up to one byte.
-func (c *Conn) DiscardInput() (hasInput bool) {
-	err := c.raw.Control(func(descriptor uintptr) {
-		_, errno := Receive(int(descriptor), make([]byte, 1))
-		hasInput = errno != syscall.EAGAIN
-	})
-	return hasInput || err != nil
-}
-
 // HasHungUp reports, without waiting, whether either side has closed the connection. It consumes no input.
 func (c *Conn) HasHungUp() (hasHungUp bool) {
 	err := c.raw.Control(func(descriptor uintptr) { hasHungUp = PollHangup(descriptor) })
