@@ -10,3 +10,6 @@ A log of the store's requests showed it in 2 of 40 walks: both times the same na
 
 **Fix.** `TestRequestsOfTreeWalk` replaces `TestWritePath/*/tree-walk`, with the same walk and limit, and a limit on LISTs too. It runs under a rule of 29 s, whose misses open no view.
 With that rule, each of 150 walks took exactly 20 HEADs and 40 LISTs of the directories, and none had a LIST of an ancestor after its first directory.
+
+**The independent check** confirmed the cause: with the default rule, 1 of 16 walks had 21 HEADs, and none of 16 with the short rule. But the replacement was not as strict, because no walk ran under the default rule.
+So each mount now walks under both. The default rule allows one more HEAD for each of the three or four directories above the names, which can have a view.
