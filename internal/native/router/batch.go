@@ -79,6 +79,9 @@ func (r *Router) statHits(ctx context.Context, group *pathGroup, onHit func(int,
 		_ = group.owner.remote.StatHits(ctx, group.paths, onHit)
 		return
 	}
+	// If the owner is silent, all paths need a hedge at once, before any could earn credit. So each further path adds that
+	// of one prompt answer in advance.
+	r.hedgeDebt.repay(int32(len(group.paths) - 1))
 	first := group.paths[0]
 	call := r.startHedgedCall(ctx, group.owner, first.Hash(), viewQuery{path: first, caller: r.caller}, endsSilentCall)
 	call.finish(group.owner.remote.StatHits(call, group.paths, onHit), false)

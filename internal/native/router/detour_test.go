@@ -282,6 +282,18 @@ func TestBatchTakesADetourAroundAPausedOwner(t *testing.T) {
 	}
 }
 
+// A new router has credit for one hedge, which the paths of a silent owner would have to share.
+func TestBatchAddsHedgeCreditForItsPaths(t *testing.T) {
+	t.Parallel()
+	c := startViewCluster(t)
+	check(t, c.CachePath(t.Context(), testPath))
+	_, err := c.routes.StatBatch(t.Context(), slices.Repeat([]object.Path{testPath}, 500))
+	check(t, err)
+	if count := c.routes.CountAvailableHedges(); count < 4 {
+		t.Errorf("a batch of 500 hits has left credit for %d hedges, expected at least 4", count)
+	}
+}
+
 // Without a second detour, the batch's call for hits would wait until its connection times out.
 func TestBatchRepeatsALateDetourAroundAPausedOwner(t *testing.T) {
 	c, paths := startViewCluster(t), []object.Path{testPath}
