@@ -1,7 +1,7 @@
 # When a slow worker should leave
 
 In the [run of 300 workers](many-machines.md#the-full-rate), a stalled machine stayed, while 22 workers left without a fault and seven during a zone's recovery.
-The logs named no cause. Nothing below has run on 300 real workers.
+The logs named no cause. The rules below have since had [one run on 300 real workers](#on-300-real-workers).
 
 ## When a departure pays
 
@@ -57,6 +57,35 @@ This is how many of seven paused workers among 70 left as slow within five minut
 | 33% | 0 | 0 | 0 | 0 |
 | 47% | 0 | 0 | 1 | 2 |
 | 60% | 0 | 1 | 7 | 7 |
+
+## On 300 real workers
+
+One run of 789fd20a, at 1.2 million operations/s.
+
+| Goal | Before | Now |
+|---|---|---|
+| A stalled machine is out within 3 s | It stayed | Its two workers were out after 2.0 and 2.5 s |
+| Its worst five seconds are at 80% | | 99%. The worst second was 96%, and no operation failed. |
+| No other worker leaves after a zone's loss | 7 left | None. All 100 of the zone left in one epoch, after 1.2 s. |
+| No ring change without a cause | 22 workers left | All 30 epochs followed a planned fault, drain or start. None was in the cold start or the 300 steady seconds. |
+
+These are the logged verdicts. The ranges are over the lines of the log, which has one for each change of a verdict.
+
+| Workers | Verdict | Late timers, % | CPU, % of a core | Taken by the host, % |
+|---|---|---|---|---|
+| The two stalled ones, at their offers | `stall` | 75 and 81 | 24 and 19 | 0.5 |
+| Three survivors of the zone's loss | `load` | 34 to 53 | 106 to 182 | 5 to 8 |
+| Three on contended hosts, later | `load` | 3 to 65 | 27 to 108 | 51 to 63 |
+
+The survivors' machines were 7 to 17% idle, so their own work delayed them, and one had a backlog of 1.1 s. That supports the guess about the seven of the earlier run, without proving it.
+
+What the run leaves open:
+
+- **The margin on a contended host is small.** Its workers logged up to 65% of late timers, and at other times under half a core. A host that takes somewhat more than 63% would probably remove them.
+- **The stalled workers stayed out for the remaining 230 s, but the rejoin delay of 512 s alone ensures that.** A joiner's own check has not run at this size.
+- **The stalled machine took two epochs,** 0.5 s apart, and so did the killed tenth: 29 workers, and one more after 0.34 s. The tenth's worst five seconds were 77%. The second epoch's share of that was not measured.
+- **A stable ring did not keep the rate.** It fell from 103% to 24% between 50 and 60 s after the zone's loss, without any epoch. The zone's return then took it to 0.6%, and it did not recover.
+  No single worker held the callers in that phase: the median worker held 97 calls, the fullest 487, and their machines were 60% idle. Membership admits joiners whatever the ring's rate.
 
 ## What failed, and what is open
 
