@@ -31,7 +31,7 @@ type joinState struct {
 // restartJoin asks to join the epoch after the current one.
 func (m *Machine) restartJoin() {
 	m.attemptCount, m.openProbe, m.openProbeTicks, m.sentProbe = 0, 0, 0, 0
-	if m.config.Previous.SlowCount > 0 {
+	if m.isMeasuringJoiner() {
 		m.rebuildContacts()
 	}
 	// A backoff spaces the joins, so all joiners return to one member and share its next epoch.
@@ -46,6 +46,11 @@ func (m *Machine) postponeFallback(tickCount int) {
 	m.fallbackTick = m.tickCount + tickCount + m.random.IntN(2+len(m.current.Members)/membersPerJoinTick)
 }
 
+// hasJoinTarget reports whether a member has answered within joinReplyTicks.
+func (m *Machine) hasJoinTarget() bool {
+	return m.joinTarget != nil && m.tickCount-m.joinTargetTick <= joinReplyTicks
+}
+
 func (m *Machine) advanceJoin() {
 	if m.current == nil || m.checkRecovery() != nil {
 		return
@@ -56,7 +61,7 @@ func (m *Machine) advanceJoin() {
 	}
 	others := slices.DeleteFunc(slices.Clone(m.current.Members), m.isPredecessor)
 	mustWait, hasRingSettings := m.probePredecessor(others), m.checkSettings() == nil // S10
-	if m.joinTarget != nil && m.tickCount-m.joinTargetTick <= joinReplyTicks {
+	if m.hasJoinTarget() {
 		request := Message{Kind: KindJoin}
 		if !mustWait && hasRingSettings {
 			request.Joiner, m.hasOffered = &m.config.Self, true

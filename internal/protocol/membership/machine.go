@@ -93,6 +93,8 @@ type Status struct {
 	SettingsRefusal error
 	// AwaitsConnection keeps the next incarnation out until it has opened a connection to the store.
 	AwaitsConnection bool
+	// IsStallSuspected makes the next incarnation sample its timers before it joins, and wait for the end of a stall.
+	IsStallSuspected bool
 	// IsUnreachable makes the next incarnation leave liveness probes open. It is false once this one has been a member, or
 	// two unreachable workers would replace each other without end.
 	IsUnreachable bool
@@ -202,6 +204,7 @@ func (m *Machine) GetStatus() Status {
 		Phase: m.phase, IsDraining: m.isDraining, SettledEpoch: m.settledEpoch, EndReason: m.endReason,
 		StoreError: m.pollError, FlapCount: m.flapCount, SlowCount: m.slowCount, RestoredClusterID: m.restoredClusterID,
 		AwaitsConnection: m.awaitsConnection, SettingsRefusal: m.settingsRefusal, IsUnreachable: m.isUnreachable && m.joinedAt == 0,
+		IsStallSuspected: m.isStallSuspected,
 	}
 	if now.Sub(m.writeErrorAt) < m.config.StoreLease { // a put that is still needed is repeated sooner
 		status.WriteError = m.writeError
@@ -286,10 +289,8 @@ func (m *Machine) handleRemoval(removalEpoch uint64) {
 		m.endReason = "this worker is slower than its witnesses"
 		m.countSlowDrain()
 	default:
-		if m.hasLateTimers(stallEndPercent) { // The next incarnation waits for the end of the stall.
-			m.measure = MeasureStall
-			m.slowCount, m.offeredSlowness = 1, m.getSlowness()
-		}
+		// A stall can silence a worker before its timers have shown all of it.
+		m.isStallSuspected = m.hasLateTimers(stallEndPercent)
 		m.countFlap()
 		m.end("removed from the ring by another worker")
 		return

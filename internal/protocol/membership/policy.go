@@ -114,6 +114,8 @@ const (
 	lateTimerDelay                                        = 10 * time.Millisecond
 	stallStartPercent, stallEndPercent, stalledCPUPercent = 75, 37, 50
 	smallRingStallTimeout                                 = 6 * time.Second
+	// In stallSampleTicks, a new incarnation gets the reports of its witnesses, and a full window of timers.
+	stallSampleTicks = 12
 	// One in membersPerSlowWorker members, or one, may be out of the ring for being slow. Any slow member delays all, so
 	// it is one in membersPerSlowWorkerOfLargeRing above largeRingSize members. One that has not returned in
 	// slowWorkerRetention no longer counts.

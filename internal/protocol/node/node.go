@@ -72,7 +72,7 @@ func New(config Config, host Host) *Node {
 	n.Membership = membership.New(config.Membership, membershipHost{host}, (*listener)(n))
 	n.Network = peer.NewNetwork(config.Membership.Self, host, n.Membership, config.RequestTimeout)
 	previous := config.Membership.Previous
-	n.Network.IsJoinDelayed = previous.SlowCount > 0 || previous.FlapCount > 1 || previous.AwaitsConnection
+	n.Network.IsJoinDelayed = previous.SlowCount > 0 || previous.IsStallSuspected || previous.FlapCount > 1 || previous.AwaitsConnection
 	planner := rangesync.New(n.Network, host)
 	n.Coherence = coherence.New(coherence.Config{
 		StalenessBound: config.StalenessBound, PageSize: config.StorePageSize, MemoryLimit: config.MemoryLimit, Markers: config.Markers,
