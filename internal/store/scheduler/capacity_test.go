@@ -29,6 +29,20 @@ func TestPrefixesLearnTheirSharedLimit(t *testing.T) {
 	}
 }
 
+// Each worker sends only 13 requests a second here, so it must judge by few.
+func TestLargeRingLearnsASharedLimitFromFewRequests(t *testing.T) {
+	t.Parallel()
+	const limit, duration = 3500, 30 * time.Second
+	m := newModel(300)
+	m.limitRate(limit, 1, getSharedName)
+	load := m.newLoad("").spreadOver("b/%d/key", 400)
+	load.startOpenLoop(1.1*limit, duration)
+	if served := load.measureRate(duration); served < 0.85*limit || load.failedCount > 0 || m.throttledCount > m.sentCount/5 {
+		t.Errorf("%.0f requests/s, %d failed, and %d of %d were throttled; expected 85%% of %d, none and under a fifth",
+			served, load.failedCount, m.throttledCount, m.sentCount, limit)
+	}
+}
+
 func TestSeparateLimitsAreAllUsed(t *testing.T) {
 	const limit, prefixCount = 500, 10
 	m := newModel(3)

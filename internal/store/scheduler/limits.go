@@ -22,6 +22,8 @@ type rateLimit struct {
 	recentThrottles [maxSeparatePrefixes]prefixThrottle
 	// throttledFraction, of a shared limit, is the smoothed fraction of its requests whose prefixes had a recent 503.
 	throttledFraction float64
+	// firstThrottleFraction, of a shared limit, is the smoothed fraction of 503s among its first attempts outside LIST bursts.
+	firstThrottleFraction float64
 	// A prefix passes the shared limit for its next remainingTrial requests, which were trialLength after its last 503.
 	remainingTrial, trialLength int
 	// waitingCount, of a prefix, is the number of its requests at any limiter.
@@ -110,6 +112,18 @@ func (l *rateLimit) recordSharedSend(prefix *rateLimit, now clock.Time) {
 	}
 }
 
+// recordSharedResponse counts a response in the shared limit l. Retries and the LISTs of a view are left out, because they
+// would overstate the part of the requests that one shard has.
+func (l *rateLimit) recordSharedResponse(r *Request, outcome Outcome) {
+	if r.isBurst || r.submittedAt != r.firstSubmittedAt {
+		return
+	}
+	l.firstThrottleFraction -= l.firstThrottleFraction / firstThrottleSmoothing
+	if outcome == OutcomeThrottled {
+		l.firstThrottleFraction += 1.0 / firstThrottleSmoothing
+	}
+}
+
 func (l *rateLimit) recordThrottle(now clock.Time) {
 	l.throttledAt = now
 	l.controller.recordThrottle()
@@ -117,12 +131,14 @@ func (l *rateLimit) recordThrottle(now clock.Time) {
 
 // recordThrottle lowers the rate of r's prefix. If the worker was far below that rate, the cause is other traffic:
 // that of other senders to the prefix or, if many prefixes are affected, that of the prefixes that share its limit.
-// 503s that recur in a small part of the bucket's requests are those of one shard, and must not slow the other prefixes.
+// 503s in a small part of the bucket's requests can be those of one shard, and must not slow the other prefixes. So they
+// start no shared rate, and those that recur do not lower one.
 func (s *Scheduler) recordThrottle(r *Request) {
 	prefix, shared := r.prefixLimit, r.sharedLimit
 	prefix.advance(s)
 	shared.advance(s)
 	isConfined := prefix.hasRecentThrottle(s.now) && shared.throttledFraction < maxConfinedFraction
+	isConfined = isConfined || (!shared.controller.isBackingOff() && shared.firstThrottleFraction < minSharedThrottleFraction)
 	if !prefix.controller.isBinding() && !r.isBurst && !isConfined && shared.recordPrefixThrottle(r.Path.TopPrefix().Hash()) {
 		shared.recordThrottle(s.now)
 		if prefix.remainingTrial == 0 {

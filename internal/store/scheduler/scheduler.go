@@ -308,6 +308,7 @@ func (s *Scheduler) SetPriority(r *Request, priority Priority) {
 func (s *Scheduler) RecordResponse(r *Request, response Response) (shouldCloseIdle bool) {
 	s.lock()
 	defer s.unlock()
+	r.sharedLimit.recordSharedResponse(r, response.Outcome)
 	if response.Outcome == OutcomeThrottled {
 		s.recordThrottle(r)
 	}

@@ -4,9 +4,13 @@
 package scheduler
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
@@ -98,5 +102,46 @@ func TestScatteredHangingFilesAreNotTakenForAQueue(t *testing.T) {
 	m.runFor(2 * time.Minute)
 	if p99 := load.getQuantile(0.99); load.failedCount > 0 || p99 > 10*m.latency {
 		t.Errorf("%d requests for other files failed and their p99 is %v, expected none and a normal latency", load.failedCount, p99)
+	}
+}
+
+// In a cold start, each of 300 workers gets a few 503s a second from one shard, and lists whole views in one prefix at a time.
+func TestOccasionalThrottlesOfOneShardSlowNoColdStart(t *testing.T) {
+	for _, throttledPercent := range []int{10, 30, 90} {
+		t.Run(fmt.Sprintf("%d%% throttled", throttledPercent), func(t *testing.T) {
+			t.Parallel()
+			const duration, viewInterval, listsPerView, headRate = 30 * time.Second, 250 * time.Millisecond, 100, 100
+			m := newModel(5)
+			m.getLimiter = func(path object.Path) *rate.Limiter {
+				if path.HasPrefix("b/s") && m.random.IntN(100) < throttledPercent {
+					return rate.NewLimiter(0, 0)
+				}
+				return rate.NewLimiter(rate.Inf, 0)
+			}
+			heads := m.newLoad("").spreadOver("b/h%d/directory/key", 380)
+			heads.startOpenLoop(5*headRate*0.95, duration)
+			m.newLoad("").spreadOver("b/s%d/directory/key", 20).startOpenLoop(5*headRate*0.05, duration)
+			for _, w := range m.workers {
+				w.SetMemberCount(300)
+				for delay := 2 * time.Second; delay < duration; delay += viewInterval {
+					view := m.newLoad(object.Path(fmt.Sprintf("b/h%d/directory/", m.random.IntN(380))))
+					if m.random.IntN(20) == 0 {
+						view = m.newLoad(object.Path(fmt.Sprintf("b/s%d/directory/", m.random.IntN(20))))
+					}
+					view.kind, view.priority = KindList, Priority{Class: ClassRefresh, Weight: 12}
+					m.AfterFunc(delay, func() {
+						for range listsPerView {
+							view.submit(w, func() {})
+						}
+					})
+				}
+			}
+			m.runFor(duration + MaxQueueDelay)
+			p90 := heads.getQuantile(0.9)
+			t.Logf("the HEADs of the other shards: median %v, p90 %v, p99 %v; %d 503s", heads.getQuantile(0.5), p90, heads.getQuantile(0.99), m.throttledCount)
+			if heads.failedCount > 0 || p90 > 10*m.latency {
+				t.Errorf("%d of them failed, expected none and a p90 of at most %v", heads.failedCount, 10*m.latency)
+			}
+		})
 	}
 }

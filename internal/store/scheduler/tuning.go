@@ -62,6 +62,8 @@ const (
 	// below their rates within sharingWindow, their bucket gets a shared rate.
 	maxSeparatePrefixes = 3
 	sharingWindow       = 5.0
+	// Its start also needs 503s for minSharedThrottleFraction of about the latest firstThrottleSmoothing first attempts.
+	minSharedThrottleFraction, firstThrottleSmoothing = 0.2, 32
 	// A prefix's second 503 within throttleMemory does not count for that while such prefixes have under
 	// maxConfinedFraction of about the latest fractionSmoothing requests.
 	throttleMemory, maxConfinedFraction, fractionSmoothing = 15 * time.Second, 0.25, 256
