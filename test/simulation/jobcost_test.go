@@ -45,14 +45,17 @@ func (s *costScript) runClosedLoop(callerCount int, isDone func() bool, newOpera
 func (s *costScript) statInClosedLoop(duration time.Duration, hint storescheduler.ObserveHint) storeCost {
 	s.t.Helper()
 	endAt := s.now + duration
-	return s.runClosedLoop(8, func() bool { return s.now >= endAt }, func(int) operation {
-		k := pick(s.random, s.keys...)
-		return operation{name: "stat", path: k.path, hash: k.path.Hash(), serve: func(p *process, reply func(error, func(time.Duration))) {
-			p.node.Coherence.Lookup(k.path, &hint, storescheduler.Priority{}, func(served object.Fingerprint, _ object.StorageClass, _ storescheduler.Payload, err error) {
-				reply(err, func(arrivedAt time.Duration) { s.checkServed(k, served, arrivedAt, "stat") })
-			})
-		}}
-	})
+	return s.runClosedLoop(8, func() bool { return s.now >= endAt }, func(int) operation { return s.newHintedStat(hint) })
+}
+
+// newHintedStat returns the stat of a random file.
+func (s *costScript) newHintedStat(hint storescheduler.ObserveHint) operation {
+	k := pick(s.random, s.keys...)
+	return operation{name: "stat", path: k.path, hash: k.path.Hash(), serve: func(p *process, reply func(error, func(time.Duration))) {
+		p.node.Coherence.Lookup(k.path, &hint, storescheduler.Priority{}, func(served object.Fingerprint, _ object.StorageClass, _ storescheduler.Payload, err error) {
+			reply(err, func(arrivedAt time.Duration) { s.checkServed(k, served, arrivedAt, "stat") })
+		})
+	}}
 }
 
 func TestCostOfClosedLoop(t *testing.T) {
@@ -78,6 +81,40 @@ func TestCostOfClosedLoopAfterAPause(t *testing.T) {
 	s.statInClosedLoop(12*time.Second, hint)
 	s.wait(35 * time.Second) // The views have expired, and are still published.
 	s.statInClosedLoop(12*time.Second, hint)
+	if cost := s.statInClosedLoop(time.Second, hint); cost.getPerThousand() > 50 {
+		t.Errorf("%+v, expected at most 50 requests per 1,000", cost)
+	}
+}
+
+// One prefix of a cold start on 300 workers has 5,000 pages and 75 callers. Their misses wait for busy workers from the third second.
+func TestCostOfClosedLoopWhoseMissesSlowDown(t *testing.T) {
+	const callerCount, firstMissTime, laterMissTime, hitTime = 75, 330 * time.Millisecond, 2 * time.Second, 100 * time.Millisecond
+	s, hint := newCostScriptWithPageSize(t, 30, 30, "count=150000,naming=sequential"), storescheduler.ObserveHint{IsLatencyBound: true}
+	s.config.listLatency = 600 * time.Millisecond
+	slowFrom, endAt := s.now+2*time.Second, s.now+30*time.Second
+	var startNext func()
+	startNext = func() {
+		o, startedAt := s.newHintedStat(hint), s.now
+		s.callWorker(s.workersByAddress[s.getRing().GetOwner(o.hash).Address], o, func(err error) {
+			if err != nil {
+				s.failf("a stat failed: %v", err)
+			}
+			meanDelay := laterMissTime
+			if s.now-startedAt < s.config.storeLatency/2 {
+				meanDelay = hitTime
+			} else if s.now < slowFrom {
+				meanDelay = firstMissTime
+			}
+			if s.now < endAt {
+				s.schedule(nil, time.Duration(s.random.Int64N(int64(2*meanDelay))), startNext)
+			}
+		})
+	}
+	for range callerCount {
+		startNext()
+	}
+	s.wait(endAt - s.now)
+	t.Logf("%d LISTs", s.traffic.storeRequests[storeList])
 	if cost := s.statInClosedLoop(time.Second, hint); cost.getPerThousand() > 50 {
 		t.Errorf("%+v, expected at most 50 requests per 1,000", cost)
 	}

@@ -19,6 +19,24 @@ func (c *coordinator) isLatencyBound(now clock.Time) bool {
 	return c.latencyBoundCost.Get(now, timeConstant) > max(c.missCost.Get(now, timeConstant)/2, policy.MinSampleCount)
 }
 
+// recordLoopRate replaces a peakLoopRate that is lower than the current rate of latency-bound misses, or older than a period.
+func (c *coordinator) recordLoopRate(now clock.Time) {
+	timeConstant := c.timing.MaxWait / 2
+	rate := c.latencyBoundCost.Get(now, timeConstant) / timeConstant.Seconds()
+	if rate >= c.peakLoopRate || now.Sub(c.peakAt) > c.timing.Staleness {
+		c.peakLoopRate, c.peakAt = rate, now
+	}
+}
+
+// getDemandRate returns the miss rate from which misses are predicted. The LISTs of a cold start delay the misses of a closed
+// loop, which then sends fewer. At that rate the remaining ranges would seem too sparse to list, so its peak counts.
+func (c *coordinator) getDemandRate(now clock.Time) float64 {
+	if c.isLatencyBound(now) {
+		return max(c.getMissRate(now), c.peakLoopRate)
+	}
+	return c.getMissRate(now)
+}
+
 // estimateMissesByKeys returns the misses per period that a new view would have at the spacing of the next samples.
 func (c *coordinator) estimateMissesByKeys(reply *coherence.OpenReply, now clock.Time) float64 {
 	var keys []string

@@ -24,6 +24,9 @@ type exploration struct {
 	arrivals   []*sample
 	// latencyBoundCost is the part of missCost whose callers are latency-bound.
 	missCost, latencyBoundCost policy.DecayingSum
+	// peakLoopRate is the highest recent rate of latencyBoundCost, and peakAt its time. It is kept for a period.
+	peakLoopRate float64
+	peakAt       clock.Time
 	// probeCredit is the pages that misses have paid for, and earnedCredit those that dense views have.
 	probeCredit  float64
 	earnedCredit policy.DecayingSum
@@ -62,7 +65,7 @@ func (c *coordinator) predictMisses(cost float64, now clock.Time) float64 {
 	if cost <= 0 {
 		return 0
 	}
-	return cost * max(c.getMissRate(now)*c.timing.Staleness.Seconds()/max(c.sampleCost, cost), 1)
+	return cost * max(c.getDemandRate(now)*c.timing.Staleness.Seconds()/max(c.sampleCost, cost), 1)
 }
 
 func (c *coordinator) removeSample(removed *sample) {
@@ -83,6 +86,7 @@ func (c *coordinator) addMisses(report *missReport) {
 	}
 	c.missCost.Add(report.Cost, now, c.timing.MaxWait/2)
 	c.latencyBoundCost.Add(report.LatencyBoundCost, now, c.timing.MaxWait/2)
+	c.recordLoopRate(now)
 	c.probeCredit = min(c.probeCredit+report.Cost*policy.ProbeShare/max(c.getListCost(), policy.ScarceListCost),
 		policy.MaxViewPages)
 	previousCost := c.sampleCost
