@@ -34,7 +34,7 @@ Only a separate path for them would rule out a removal. `TestKnownIssueOverloadT
 
 Resumption alone did not help here, which I had expected it to: the generators' two cores were probably the limit, since the workers then had idle time. In the runs with 2 and 4 thousand, most clients had not started after 30 s.
 
-**Still open.** A start can therefore still time out on starved cores. No marked test shows that. Each client still asks three seeds at once, which was not changed, because a paused seed would delay every start.
+**Still open.** [The next step](starting-clients-discard-handshakes.md) found the cause of those runs. Each client still asks three seeds at once, which was not changed, because a paused seed would delay every start.
 
 **Tests.** `TestIdleClientHasCreditForOneHedge`, `TestUnusedHedgeCreditExpires`, `TestOnlyFrequentCallsArePaced`, `TestWorkersWithOnePrivateKeyResumeEachOthersSessions` and `TestDialKeepsASlowHandshake` fail without their fixes.
 

@@ -87,8 +87,11 @@ func TestRingWatchEndsWithTheEpochOrTheLeases(t *testing.T) {
 func TestRingPollUsesAnOpenConnection(t *testing.T) {
 	t.Parallel()
 	cluster := nativetest.Start(t, 16)
-	routes, connected := dialCluster(t, cluster, router.Config{}), cluster.Workers[7].Member.Address
-	_, err := routes.GetRemote(connected).GetRing(t.Context())
+	connected := cluster.Workers[7].Member.Address
+	routes, err := router.Dial(t.Context(), []string{connected}, router.Config{Dial: nativetest.Unrestricted})
+	check(t, err)
+	defer routes.Close()
+	_, err = routes.GetRemote(connected).GetRing(t.Context())
 	check(t, err)
 	for range 10 {
 		routes.PollRing()

@@ -117,6 +117,8 @@ type routing struct {
 	targets map[string]*target // by address: the members, and addresses passed to GetRemote
 	// departures has, by DirectoryID, when the router of a client saw a member leave. See expireDepartures.
 	departures map[uint64]time.Time
+	// seedClients has, by address, the clients of the seeds that Dial has asked. It is nil afterwards.
+	seedClients map[string]*seedClient
 	// ringListener may be nil.
 	ringListener func()
 }
@@ -283,7 +285,11 @@ func (r *Router) getTargetLocked(address string, identity rpc.ClusterIdentity) *
 	} else {
 		dial := r.config.Dial
 		dial.Cluster = identity
-		worker.remote = native.WrapClient(rpc.NewClient(address, dial, func() { r.markSuspected(worker) }))
+		client := r.takeSeedClient(worker)
+		if client == nil {
+			client = rpc.NewClient(address, dial, func() { r.markSuspected(worker) })
+		}
+		worker.remote = native.WrapClient(client)
 		relayed := worker.remote.NewRelayed()
 		worker.service, worker.relay = worker.remote, &target{service: relayed, remote: relayed, direct: worker}
 	}

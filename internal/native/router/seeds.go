@@ -7,6 +7,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,6 +38,8 @@ func Dial(ctx context.Context, seeds []string, config Config) (*Router, error) {
 	r := newRouter(config, nil)
 	r.seeds = slices.Compact(slices.Sorted(slices.Values(seeds)))
 	rand.Shuffle(len(r.seeds), func(first, second int) { r.seeds[first], r.seeds[second] = r.seeds[second], r.seeds[first] })
+	r.seedClients = map[string]*seedClient{}
+	defer r.closeSeedClients()
 	first, err := r.fetchFirstRing(ctx)
 	if err == nil {
 		err = r.checkOtherSeeds(ctx, &first)
@@ -47,10 +51,50 @@ func Dial(ctx context.Context, seeds []string, config Config) (*Router, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isStrictKey.Store(first.IsStrictKey)
+	r.seedClients[first.seed].hasSentRing = true
 	r.setRingLocked(ring.New(first.Document), first.Cluster)
 	r.warnOfUnknownZone()
 	r.tasks.Go(r.refreshOnRequest)
 	return r, nil
+}
+
+// seedClient is the connection to a seed, which becomes that to the member with its address. When thousands of clients start, each
+// asks several seeds, and those handshakes would otherwise all be repeated.
+type seedClient struct {
+	*rpc.Client
+	// hasSentRing is true for the seed whose ring is the router's first.
+	hasSentRing bool
+	// member is nil until takeSeedClient.
+	member atomic.Pointer[target]
+}
+
+func (r *Router) connectToSeed(seed string, client *seedClient) *native.Remote {
+	client.Client = rpc.NewClient(seed, r.config.Dial, func() {
+		if member := client.member.Load(); member != nil {
+			r.markSuspected(member)
+		}
+	})
+	return native.WrapClient(client.Client)
+}
+
+// takeSeedClient returns nil unless Dial has a connection to member that is, or will be, checked for its identity.
+func (r *Router) takeSeedClient(member *target) *rpc.Client {
+	client := r.seedClients[member.address]
+	if client == nil || !client.ExpectCluster(member.identity, client.hasSentRing) {
+		return nil
+	}
+	delete(r.seedClients, member.address)
+	client.member.Store(member)
+	return client.Client
+}
+
+func (r *Router) closeSeedClients() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, client := range r.seedClients {
+		client.Close()
+	}
+	r.seedClients = nil
 }
 
 type seedAnswer struct {
@@ -61,6 +105,8 @@ type seedAnswer struct {
 
 // fetchFirstRing asks one seed after another, and each again after a failure that can pass.
 func (r *Router) fetchFirstRing(ctx context.Context) (seedAnswer, error) {
+	var queries sync.WaitGroup
+	defer queries.Wait() // Each query owns its seedClient.
 	ctx, cancel := context.WithTimeout(ctx, r.config.RetryTimeout)
 	defer cancel()
 	answers, startedAt := make(chan seedAnswer), time.Now()
@@ -69,7 +115,9 @@ func (r *Router) fetchFirstRing(ctx context.Context) (seedAnswer, error) {
 	for startedCount, startsSeed := 0, true; len(failures) < len(r.seeds) || !hasFinalFailure(failures); {
 		if startsSeed && startedCount < len(r.seeds) {
 			seed := r.seeds[startedCount]
-			r.tasks.Go(func() { r.repeatSeedQuery(ctx, seed, answers) })
+			client := new(seedClient)
+			r.seedClients[seed] = client
+			queries.Go(func() { r.repeatSeedQuery(ctx, seed, client, answers) })
 			startedCount++
 			nextSeed = time.After(max(seedDelay, getRepeatDelay(seedDelay, time.Since(startedAt))))
 		}
@@ -118,9 +166,8 @@ func joinSeedFailures(failures map[string]error, contextErr error) error {
 
 // repeatSeedQuery sends the result of each attempt to answers, until one is final or ctx ends. The connection outlasts a timeout:
 // when thousands of clients start, most handshakes take longer, and each new one would delay the others.
-func (r *Router) repeatSeedQuery(ctx context.Context, seed string, answers chan<- seedAnswer) {
-	remote, connectedAt := native.NewRemote(seed, r.config.Dial), time.Now()
-	defer func() { remote.Close() }()
+func (r *Router) repeatSeedQuery(ctx context.Context, seed string, client *seedClient, answers chan<- seedAnswer) {
+	remote, connectedAt := r.connectToSeed(seed, client), time.Now()
 	for startedAt := time.Now(); ; {
 		attemptedAt := time.Now()
 		update, err := fetchSeedUpdate(ctx, remote, seed, &ring.Document{})
@@ -137,7 +184,7 @@ func (r *Router) repeatSeedQuery(ctx context.Context, seed string, answers chan<
 		// A Remote is bound to its first worker, and another can have taken the address.
 		if !errors.Is(err, rpc.ErrTimeout) || time.Since(connectedAt) >= maxSeedConnectionAge {
 			remote.Close()
-			remote, connectedAt = native.NewRemote(seed, r.config.Dial), time.Now()
+			remote, connectedAt = r.connectToSeed(seed, client), time.Now()
 		}
 	}
 }

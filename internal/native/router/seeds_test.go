@@ -49,3 +49,60 @@ func TestDialKeepsASlowHandshake(t *testing.T) {
 		t.Errorf("Dial has opened %d connections, expected 1", count)
 	}
 }
+
+// The proxies hold every handshake until Dial has asked both seeds, and the second until Dial has returned.
+func TestSeedConnectionsServeTheMembersCalls(t *testing.T) {
+	t.Parallel()
+	cluster := nativetest.Start(t, 2)
+	first, second := cluster.Workers[0], cluster.Workers[1]
+	first.Proxy.SetSilent(true)
+	second.Proxy.SetSilent(true)
+	var routes *router.Router
+	done := runInBackground(func() (err error) {
+		routes, err = router.Dial(t.Context(), cluster.GetAddresses(), router.Config{Dial: nativetest.Unrestricted})
+		return err
+	})
+	waitUntil(t, "both seeds have a connection", func() bool {
+		return first.Server.GetStats().Connections > 0 && second.Server.GetStats().Connections > 0
+	})
+	// Any further connection fails.
+	var connectionCount atomic.Int64
+	for _, worker := range cluster.Workers {
+		worker.Proxy.Redirect(startCountingListener(t, false, &connectionCount))
+	}
+	first.Proxy.SetSilent(false)
+	check(t, <-done)
+	defer routes.Close()
+	second.Proxy.SetSilent(false)
+	for _, address := range cluster.GetAddresses() {
+		_, err := routes.GetRemote(address).GetRing(t.Context())
+		check(t, err)
+	}
+}
+
+// Dial knows the first seed's ring before the second has answered the handshake.
+func TestSeedConnectionChecksTheMembersCluster(t *testing.T) {
+	t.Parallel()
+	cluster, other := nativetest.Start(t, 2), nativetest.Start(t, 1, func(_ *nativetest.Worker, config *native.ServerConfig) {
+		config.Cluster = rpc.NewClusterIdentity("other", "other")
+	})
+	first, second := cluster.Workers[0], cluster.Workers[1]
+	first.Proxy.SetSilent(true)
+	second.Proxy.SetSilent(true)
+	second.Proxy.Redirect(other.Workers[0].Proxy.Upstream)
+	var routes *router.Router
+	done := runInBackground(func() (err error) {
+		routes, err = router.Dial(t.Context(), cluster.GetAddresses(), router.Config{Dial: nativetest.Unrestricted})
+		return err
+	})
+	waitUntil(t, "both seeds have a connection", func() bool {
+		return first.Server.GetStats().Connections > 0 && other.Workers[0].Server.GetStats().Connections > 0
+	})
+	first.Proxy.SetSilent(false)
+	check(t, <-done)
+	defer routes.Close()
+	second.Proxy.SetSilent(false)
+	if _, err := routes.GetRemote(second.Member.Address).GetRing(t.Context()); !errors.Is(err, rpc.ErrOtherCluster) {
+		t.Errorf("GetRing returned %v, expected ErrOtherCluster", err)
+	}
+}

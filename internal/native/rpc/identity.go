@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"sync/atomic"
+	"sync"
 )
 
 // ClusterIdentity is equal on the workers of one cluster, and differs between clusters. Unlike the cluster ID of the ring
@@ -39,23 +39,51 @@ func (i ClusterIdentity) Narrow(randomID uint64) ClusterIdentity {
 // IsZero reports whether i names no cluster.
 func (i ClusterIdentity) IsZero() bool { return i == ClusterIdentity{} }
 
-// workerBinding is the ServerConfig.WorkerIdentity that the first handshake of a Client without a DialConfig.Cluster has
-// returned. A nil binding expects nothing: each message of a Messenger names its cluster and its target.
+// workerBinding has what the handshakes of a Client without a DialConfig.Cluster expect. A nil binding expects nothing: each
+// message of a Messenger names its cluster and its target.
 type workerBinding struct {
-	identity atomic.Pointer[ClusterIdentity]
+	mutex sync.Mutex
+	// identity is the ServerConfig.WorkerIdentity that the first handshake has returned, or that of ExpectCluster.
+	identity  ClusterIdentity
+	isCluster bool
+	// wasSent is true once a handshake has sent its expected identity.
+	wasSent bool
 }
 
 // getExpectedIdentity returns zero only for a first handshake, and for a Messenger.
 func (c DialConfig) getExpectedIdentity() ClusterIdentity {
-	if c.binding != nil {
-		if identity := c.binding.identity.Load(); identity != nil {
-			return *identity
-		}
+	if c.binding == nil {
+		return c.Cluster
 	}
-	return c.Cluster
+	c.binding.mutex.Lock()
+	defer c.binding.mutex.Unlock()
+	c.binding.wasSent = true
+	return c.binding.identity
 }
 
 // bind reports whether identity is the first that b has seen. Several first handshakes can overlap.
 func (b *workerBinding) bind(identity ClusterIdentity) bool {
-	return b == nil || b.identity.CompareAndSwap(nil, &identity) || *b.identity.Load() == identity
+	if b == nil {
+		return true
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.identity.IsZero() {
+		b.identity = identity
+	}
+	return b.isCluster || b.identity == identity
+}
+
+// ExpectCluster turns a Client without a DialConfig.Cluster into one with cluster, and keeps its connection. hasProof means that
+// the worker has shown on that connection that it is in cluster. Otherwise the handshake must still be able to check that, or
+// ExpectCluster returns false.
+func (c *Client) ExpectCluster(cluster ClusterIdentity, hasProof bool) bool {
+	b := c.config.binding
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.wasSent && !hasProof {
+		return false
+	}
+	b.identity, b.isCluster = cluster, true
+	return true
 }
