@@ -59,3 +59,29 @@ func TestHomesSeldomAskLastingSharers(t *testing.T) {
 		return true
 	})
 }
+
+// The last request falls into each phase of the longest interval between a home's questions.
+func TestScriptLastingSharersAreForgottenBeforeTheClusterIsIdle(t *testing.T) {
+	const period = 30 * time.Second
+	t.Parallel()
+	for periodCount := 8; periodCount < 16; periodCount++ {
+		s := startScript(t, 1, newProductionConfig(8))
+		var keys []*keyHistory
+		for _, owner := range s.workers {
+			keys = append(keys, s.addKeyOwnedBy("d/", owner))
+		}
+		s.putDirectly(keys...)
+		for range 2 * periodCount {
+			s.wait(period / 2)
+			for _, k := range keys {
+				s.finish(s.start(s.newStrictStat(k)))
+			}
+		}
+		s.wait(idlePeriodCount * period)
+		for _, w := range s.workers {
+			if count := w.process.node.Coherence.GetStats().DirectoryCount; count > 0 {
+				t.Errorf("after %d periods of requests and %d without, %s has %d directories, expected 0", periodCount, idlePeriodCount, w.id, count)
+			}
+		}
+	}
+}
