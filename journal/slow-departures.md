@@ -84,8 +84,27 @@ What the run leaves open:
 - **The margin on a contended host is small.** Its workers logged up to 65% of late timers, and at other times under half a core. A host that takes somewhat more than 63% would probably remove them.
 - **The stalled workers stayed out for the remaining 230 s, but the rejoin delay of 512 s alone ensures that.** A joiner's own check has not run at this size.
 - **The stalled machine took two epochs,** 0.5 s apart, and so did the killed tenth: 29 workers, and one more after 0.34 s. The tenth's worst five seconds were 77%. The second epoch's share of that was not measured.
-- **A stable ring did not keep the rate.** It fell from 103% to 24% between 50 and 60 s after the zone's loss, without any epoch. The zone's return then took it to 0.6%, and it did not recover.
-  No single worker held the callers in that phase: the median worker held 97 calls, the fullest 487, and their machines were 60% idle. Membership admits joiners whatever the ring's rate.
+
+### One worker that stayed stopped the ring
+
+The rate fell from 103% to 24% between 50 and 60 s after the zone's loss, without any epoch, and never recovered. One of the three survivors above had taken on 88 views that it could not refresh.
+Its verdict was `load` for the last 130 s of the run, although the other machines were 60% idle for most of them. **So the goal of no departure was met at the price of the ring.**
+My first reading cleared membership, because the fullest worker held only five times the median's calls. But the callers waited at the other workers, for this one. The workers' metrics showed that.
+
+Three exemptions each kept it: it was saturated, it got over one core, and its witnesses were busy. The last is always true at this size, where they were 28 to 57% busy outside any recovery, and not 1 to 5% as among 54 workers.
+
+**Work now explains a delay only for a time:** 20 s in a row for a worker that is saturated or has a backlog, and 40 s for any other. The delay must be five times the witnesses' throughout, so a recovery that delays all counts for nothing.
+The rule uses the verdict and not the backlog alone, since that worker's only logged line had long round trips and no backlog.
+
+| In the run's log | `load` lasted for | Under the new rule, on paper |
+|---|---|---|
+| The worker that stopped the ring | 130 s, from second 510 | Leaves at second 530. The fall began at 531. |
+| The other worker of its machine | 39 s, from second 508 | Leaves at second 528 |
+| The third survivor | 13 s | Stays |
+| Three on contended hosts | At most 14 s | Stay |
+
+The limits were chosen with this log and the existing scripts in view. The rule has run only in the simulator: `TestScriptLoadExplainsNoLastingDelay` fails without it.
+Its cost is that such a run has two departures after a zone's loss, and that a worker whose load would saturate any other passes that on, up to the limit on slow workers.
 
 ## What failed, and what is open
 
@@ -95,7 +114,7 @@ What the run leaves open:
 - **The stall rule can remove a worker during a cold start.** One of six workers shared a core with twelve busy loops. It got 19% of a core, had 84% late timers, and left after 20 s, whereas the old build kept it.
   The mean rate was 53% against 48%, in one run each. But its witnesses shared two cores, and it was only 2.6 times as busy as they were. An exemption in a busy ring was not built:
   it could keep the second worker of a stalled machine, once the first has left.
-- **A cost:** a worker with packet loss or a backlog stays while the ring is busy, and for up to 44 s afterwards.
+- **A cost:** a worker with packet loss or a backlog stays for 20 to 40 s longer while the ring is busy.
 - **The first form compared the busy time of the last 12 s.** On paper, a worker that is three times slower then leaves 15 s into a recovery of 5.5 s, when its witnesses' window has forgotten it. They now report their peak of 32 s.
 - **The first prototype** left at 60% of late timers, without regard to CPU time. A survivor that its own recovery saturates has late timers too.
 - **The older measure of the longest delay stays.** Late timers show neither packet loss nor a disk, and the joiner's grace period stays because only a joiner is busy after a join.

@@ -49,6 +49,15 @@ func (m *Machine) isShortOfCPU() bool {
 	return m.busyPercent > slowFactor*m.getWitnessBusyPercent() && m.cpuPercent < 100
 }
 
+// hasDelayOutlastedLoad reports whether this worker has been far behind its witnesses for longer than work can explain.
+// One that is saturated or has a backlog collects the callers of the whole ring, whatever the reason.
+func (m *Machine) hasDelayOutlastedLoad(hasBacklog bool) bool {
+	if hasBacklog || m.busyPercent >= saturatedPercent {
+		return m.delayedPeriodCount >= maxSaturatedPeriodCount
+	}
+	return m.delayedPeriodCount >= maxDelayedPeriodCount
+}
+
 // isRingBusy reports whether this worker is a member whose witnesses are so busy that no worker can be slowFactor times
 // busier. Their work also delays the machine's network and timers.
 func (m *Machine) isRingBusy() bool {

@@ -108,6 +108,9 @@ const (
 	saturatedPercent = 50
 	// Work that takes its witnesses up to 8 s takes a worker that is slowFactor times slower up to 32 s longer.
 	busyPeakPeriodCount = 32
+	// Work explains a delay for maxDelayedPeriodCount periods in a row, or for maxSaturatedPeriodCount if the worker is
+	// saturated or has a backlog. See journal/slow-departures.md.
+	maxDelayedPeriodCount, maxSaturatedPeriodCount = 40, 20
 	// A timer is late after lateTimerDelay. A stall lasts from stallStartPercent of late timers until they are under
 	// stallEndPercent, while the process gets less than stalledCPUPercent of a core. A member offers to leave at once, or
 	// after smallRingStallTimeout in a ring of up to largeRingSize members, where its departure moves more.
