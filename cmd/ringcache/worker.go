@@ -68,6 +68,8 @@ func newWorkerCommand() *cobra.Command {
 	// datapath.Config has the trade-off of this flag, and membership/outage.go that of --outage-lease.
 	flags.BoolVar(&f.config.FillsZoneFromStore, "zone-fill-from-store", false,
 		"fetch the blocks that this zone lacks from the store, even if another zone has them, unless they are pinned")
+	flags.BoolVar(&f.config.IgnoresSlowWorkers, "test-ignore-slow-workers", false, "keep reading from a slow worker; only for tests")
+	flags.Lookup("test-ignore-slow-workers").Hidden = true
 	flags.StringVar(&f.config.Zone, "zone", "", "`name` of the availability zone or rack whose workers can fail together")
 	flags.StringVar(&f.config.S3Address, "s3-listen", "127.0.0.1:9410", "`host:port` of the S3 endpoint")
 	flags.StringVar(&f.config.NativeAddress, "native-listen", "127.0.0.1:9411", "`host:port` of the native and peer protocols")

@@ -21,6 +21,8 @@ type Config struct {
 	Zone string
 	// FillsZoneFromStore is that of datapath.Config.
 	FillsZoneFromStore bool
+	// IgnoresSlowWorkers is that of router.Config.
+	IgnoresSlowWorkers bool
 	// Version is the program's version, for status and metrics.
 	Version string
 

@@ -188,7 +188,8 @@ func (w *worker) assemble(ctx context.Context) (err error) {
 		return err
 	}
 	local, dial := &service{}, rpc.DialConfig{Secret: w.document.PeerSecret(), TLS: config.ClientTLS}
-	w.router = router.NewLocal(router.Config{Dial: dial, Zone: config.Zone, ReadAheadBytes: w.budget.readAhead}, router.Local{
+	routerConfig := router.Config{Dial: dial, Zone: config.Zone, ReadAheadBytes: w.budget.readAhead, IgnoresSlowWorkers: config.IgnoresSlowWorkers}
+	w.router = router.NewLocal(routerConfig, router.Local{
 		Address: w.self.Address, Cluster: identity, Service: local, Cached: local, Copies: local,
 		HoldsLeases: func() bool { return w.runtime.HoldsLeases() },
 	})

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -23,6 +24,9 @@ import (
 	"github.com/loxbridge/ringcache/internal/worker/preload"
 )
 
+// ignoreSlowWorkersFlag also applies to the clients of dialInZone.
+const ignoreSlowWorkersFlag = "--test-ignore-slow-workers"
+
 func startZonedCluster(t *testing.T, workerCount int, workerArguments ...string) *localcluster.Cluster {
 	t.Parallel()
 	return clustertest.Start(t, localcluster.Options{
@@ -33,6 +37,7 @@ func startZonedCluster(t *testing.T, workerCount int, workerArguments ...string)
 // dialInZone returns a native client in a zone, or in none if zoneIndex is negative, also as a session.
 func (f *fixture) dialInZone(zoneIndex int) (*router.Router, storetest.Session) {
 	config := router.Config{Dial: rpc.DialConfig{KeyID: f.cluster.AccessKeyID, Secret: f.cluster.Secret}}
+	config.IgnoresSlowWorkers = slices.Contains(f.cluster.Workers[0].Arguments, ignoreSlowWorkersFlag)
 	if zoneIndex >= 0 {
 		config.Zone = localcluster.GetZoneName(zoneIndex)
 	}
@@ -106,7 +111,8 @@ func (f *fixture) runOnData(arguments ...string) {
 func TestZoneLocalReads(t *testing.T) {
 	longtest.Require(t)
 	// A cold read of a small file whose metadata has expired takes one GET, whichever zone has its bytes.
-	runInOrder(t, startZonedCluster(t, 6, "--staleness-bound=10m"),
+	// Busy cores can make a worker slow, and the hedge of a read from that one fetches the block from the store again.
+	runInOrder(t, startZonedCluster(t, 6, "--staleness-bound=10m", ignoreSlowWorkersFlag),
 		testCase{"every kind of read", testEveryReadStaysInZone},
 		testCase{"a cold small file takes one store request", testColdSmallFilesInZone},
 		testCase{"an outdated copy is not served", testOutdatedZoneCopy},

@@ -48,8 +48,8 @@ func (l *hitLatency) isSlow(now clock.Time) bool {
 	return clock.Time(l.creditEnd.Load()).Sub(now) > slowThreshold
 }
 
-func (l *hitLatency) recordSlowHit(startedAt, now clock.Time) {
-	if startedAt < clock.Time(l.lastSlowHitEnd.Load()) {
+func (r *Router) recordSlowHit(l *hitLatency, startedAt, now clock.Time) {
+	if r.config.IgnoresSlowWorkers || startedAt < clock.Time(l.lastSlowHitEnd.Load()) {
 		return
 	}
 	l.lastSlowHitEnd.Store(int64(now))
@@ -125,7 +125,7 @@ func (r *Router) recordHitLatency(hash uint64, blockOwner *target, isZoneLocal b
 	latency := now.Sub(startedAt)
 	if latency > minSlowHit+time.Duration(concurrentBytes)*timePerByte {
 		if secondary := r.getSecondary(hash, blockOwner, isZoneLocal); secondary != nil && latency > slowHitFactor*secondary.hits.getAverage() {
-			hits.recordSlowHit(startedAt, now)
+			r.recordSlowHit(hits, startedAt, now)
 		}
 	}
 	if average := hits.getAverage(); average == 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/loxbridge/ringcache/internal/clock"
 	"github.com/loxbridge/ringcache/internal/native"
 	"github.com/loxbridge/ringcache/internal/native/router"
+	"github.com/loxbridge/ringcache/internal/object"
 	"github.com/loxbridge/ringcache/internal/testkit/nativetest"
 	"github.com/loxbridge/ringcache/internal/tools/dataset"
 )
@@ -30,6 +31,7 @@ type slowBlockOwnerTest struct {
 	cluster    *nativetest.Cluster
 	routes     *router.Router
 	blockOwner *nativetest.Worker
+	version    object.Fingerprint
 	hedgeCount atomic.Int32
 	readBlock  func()
 }
@@ -48,6 +50,7 @@ func startSlowBlockOwnerTest(t *testing.T, configure ...func(*nativetest.Worker,
 	test.blockOwner.SetHook(func(ctx context.Context, _ string, _ any) error { return clock.Sleep(ctx, slowBlockDelay) })
 	version, err := routes.Stat(t.Context(), testPath)
 	check(t, err)
+	test.version = version
 	test.readBlock = func() {
 		buffer := make([]byte, 100)
 		_, err := routes.ReadAt(t.Context(), testPath, version, buffer, 7)
@@ -122,5 +125,18 @@ func TestSlowStoreCausesNoHedge(t *testing.T) {
 	}
 	if count := test.hedgeCount.Load(); count > 0 {
 		t.Errorf("%d misses were hedged, expected 0", count)
+	}
+}
+
+func TestIgnoredSlowWorkerCausesNoHedge(t *testing.T) {
+	t.Parallel()
+	test := startSlowBlockOwnerTest(t)
+	routes := dialCluster(t, test.cluster, router.Config{IgnoresSlowWorkers: true})
+	for range 8 {
+		_, err := routes.ReadAt(t.Context(), testPath, test.version, make([]byte, 100), 0)
+		check(t, err)
+	}
+	if count := test.hedgeCount.Load(); count > 0 {
+		t.Errorf("%d reads were hedged, expected 0", count)
 	}
 }

@@ -196,7 +196,7 @@ func (c *hedgedCall) finish(err error, isMiss bool) *viewAnswer {
 		c.stopWatch()
 	}
 	if c.slowSince != 0 && !isMiss {
-		c.called.hits.recordSlowHit(c.slowSince, clock.Now())
+		c.router.recordSlowHit(&c.called.hits, c.slowSince, clock.Now())
 		if c.answer == nil { // Otherwise tryHedge has repaid it.
 			c.router.hedgeDebt.repay(hedgeCost)
 		}

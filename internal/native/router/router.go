@@ -40,6 +40,9 @@ type Config struct {
 	RetryTimeout time.Duration
 	// RingPollInterval is the longest time between two questions for the ring.
 	RingPollInterval time.Duration
+	// IgnoresSlowWorkers keeps reads at a slow worker, so that the bytes from the store and from other zones do not depend on timing.
+	// It is only for tests that count those: a slow worker then delays its readers. See journal/bugs/zone-test-counts-a-hedge.md.
+	IgnoresSlowWorkers bool
 }
 
 // Local is the worker in whose process a Router runs.
