@@ -51,4 +51,4 @@ wait longer for records. Those were not measured. CPU time per operation stayed 
 ## What stands in the way
 
 A ninth of the stats take a HEAD until their views reopen, for up to 24 s, and a machine that is nearly full at 1.5 times its load has no time for them. Moving its views to idle workers would help,
-and was not built. Nothing here ran on more than 15 real workers, or with a tenth killed.
+and [came later](overloaded-view-servers.md), with figures for 72 and 300 workers.

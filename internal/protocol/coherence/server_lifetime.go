@@ -205,7 +205,7 @@ func (vs *viewServer) retainView(v *view, now clock.Time) bool {
 	case v.update != nil || now < v.retryAt:
 	case isDue && isJustified && now < expiry && vs.reserveMove(v, now): // A joiner gets its part of the views.
 		vs.network.CountEvent("view_moved")
-		vs.replaceView(v, v.snapshot)
+		vs.replaceView(v, v.snapshot, vs.requestView)
 	case isDue && isJustified:
 		vs.network.CountEvent("view_audited")
 		vs.refreshView(v, newRefreshPriority(0, now.Add(vs.timing.Staleness/2)))

@@ -208,7 +208,12 @@ func (vs *viewServer) refreshIfJustified(v *view) {
 	// A joiner gets its part of the views, one at a time from each view server.
 	if now >= v.refreshAt && now < v.expiresAt && vs.reserveMove(v, now) {
 		vs.network.CountEvent("view_moved")
-		vs.replaceView(v, v.snapshot)
+		vs.replaceView(v, v.snapshot, vs.requestView)
+		return
+	}
+	if now >= v.refreshAt && now < v.expiresAt && vs.reserveOffer(v, now) {
+		vs.network.CountEvent("view_moved")
+		vs.replaceView(v, v.snapshot, vs.offerView)
 		return
 	}
 	vs.refreshView(v, newRefreshPriority(v.missRate.PredictMisses(now)/float64(v.pageCount), v.expiresAt.Add(-vs.sharer.getPollInterval())))
@@ -242,13 +247,13 @@ func (vs *viewServer) retireView(v *view) {
 	}
 }
 
-// replaceView has the section of v opened again at its hash, with the split keys of s. The new view takes the names of
+// replaceView has the section of v opened again by send, with the split keys of s. The new view takes the names of
 // v, which then closes.
-func (vs *viewServer) replaceView(v *view, s *snapshot) {
+func (vs *viewServer) replaceView(v *view, s *snapshot, send func(*OpenRequest, func(*OpenReply, error))) {
 	vs.retireView(v)
 	request := &OpenRequest{Plan: vs.planRefresh(v.Section, s, false), Kind: v.Kind, IsInternal: v.IsInternal, IsReplacement: true, ListCost: v.listCost}
 	request.PredictedMisses, request.IsPrefetched = v.missRate.PredictMisses(vs.network.Now()), v.getPolicy().ExpectsLookups && vs.isPrefetched(v)
-	vs.requestView(request, func(_ *OpenReply, err error) {
+	send(request, func(_ *OpenReply, err error) {
 		if err != nil && v.snapshot == s {
 			v.isRetired = false
 			vs.recovery.postponeMoves()
@@ -265,7 +270,7 @@ func (vs *viewServer) replaceOutgrownView(v *view, next *snapshot) {
 		return
 	}
 	v.update = nil
-	vs.replaceView(v, next)
+	vs.replaceView(v, next, vs.requestView)
 }
 
 // reviewRevokedView closes or retires a view that other views are replacing, and bounds its dirty names.

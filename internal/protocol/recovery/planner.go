@@ -87,6 +87,16 @@ func (p *Planner[Server]) ReserveMove(now clock.Time) bool {
 	return true
 }
 
+// IsOverloaded reports whether a worker has no time for the refreshes of another view. queueDelay is the wait of its store requests.
+func (p *Planner[Server]) IsOverloaded(queueDelay time.Duration, idleCPUShare float64) bool {
+	return queueDelay >= p.timing.Margin || idleCPUShare < saturatedIdleCPUShare
+}
+
+// ReserveOffer reports whether a view may now move from a server whose refreshes are about to end after their views expire.
+func (p *Planner[Server]) ReserveOffer(queueDelay time.Duration, now clock.Time) bool {
+	return queueDelay >= p.timing.Lead && p.ReserveMove(now)
+}
+
 // PostponeMoves keeps every view at its server for a staleness.
 func (p *Planner[Server]) PostponeMoves(now clock.Time) { p.nextMoveAt = now.Add(p.timing.Staleness) }
 

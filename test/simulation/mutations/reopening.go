@@ -25,4 +25,12 @@ var reopeningMutations = []mutation{
 		"return w == nil || ", "return w != nil || w == nil || "),
 	removeRule("Reopening: A page that waits for a home gets no hedge", "protocol/coherence/page_hedge.go",
 		"case !r.registration.isActive():", "case false:"),
+	removeRule("Reopening: An overloaded owner offers a replacement", "protocol/coherence/server_offer.go",
+		"MinLeveledPageCount && vs.recovery.isOverloaded(request.Prefix)", "MinLeveledPageCount && false"),
+	removeRule("Reopening: No other owner offers a replacement", "protocol/coherence/server_offer.go",
+		"MinLeveledPageCount && vs.recovery.isOverloaded(request.Prefix)", "MinLeveledPageCount"),
+	removeRule("Reopening: An owner with few pages offers no replacement", "protocol/coherence/server_offer.go",
+		"return vs.heldPageCount >= policy.MinLeveledPageCount && ", "return "),
+	removeRule("Reopening: An overloaded member refuses a replacement", "protocol/coherence/server_offer.go",
+		"|| !vs.recovery.isOverloaded(request.Prefix)", "|| true"),
 }
