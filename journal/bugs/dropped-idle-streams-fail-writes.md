@@ -10,6 +10,8 @@ With a flow timeout of an hour, with 0.2.0 and before the change, no request too
 `handleStall` does not close them when one has been silent, so a write tries one after another, for 1.4 s each.
 
 **Fix.** The first timeout closes all idle streams to that worker. A worker that was merely busy gets new handshakes for them, two at a time.
-Keep-alives stay off, for [their cost](../idle-connections.md), so the first call to each worker still waits for one timeout. The manual states that.
+With that alone, the first PUT still took 4.7 s, because it tried each of the three workers. On a ring of over 20 it could still have failed.
+So a client also sends keep-alives after 15 s on the connections of streams, which only recent writers have. The others send none, for [their cost](../idle-connections.md),
+so the first read from each worker still waits for one timeout. The manual states that. In one rerun, PUTs took at most 0.3 s, and two GETs 1.5 s.
 
-**Test.** `TestOneTimeoutClosesAllIdleStreams`.
+**Tests.** `TestOneTimeoutClosesAllIdleStreams` and `TestIdleStreamSendsKeepAlives`.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 )
@@ -15,6 +16,10 @@ const (
 	// maxStreamDials limits the handshakes in progress. Further streams wait for one of those to end, or for an idle connection.
 	maxStreamDials = 2
 )
+
+// streamKeepAlive keeps a firewall from forgetting an idle stream. A write tries one worker after another, and would wait for a
+// timeout at each.
+var streamKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second}
 
 // streamPool has the connections of streams, one for each. Client.mutex guards it.
 type streamPool struct {
@@ -95,7 +100,10 @@ func (c *Client) grantStreamsLocked() {
 }
 
 // finishStreamDial passes a failure on to the waiters, which would otherwise each wait for a timeout of their own.
-func (c *Client) finishStreamDial(_ net.Conn, err error) {
+func (c *Client) finishStreamDial(stream net.Conn, err error) {
+	if err == nil {
+		_ = getSocket(stream).SetKeepAliveConfig(streamKeepAlive) // fails only if the socket is closed, as the first write does
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.dialCount--

@@ -3,6 +3,7 @@ package rpc
 import (
 	"io"
 	"net"
+	"syscall"
 )
 
 // DialRaw returns an authenticated connection on which a test writes frames itself.
@@ -63,4 +64,11 @@ func (c *Client) CountSmallClass() (connectionCount, callCount int) {
 		}
 	}
 	return connectionCount, callCount
+}
+
+// GetIdleStreamSocket returns the socket of the first idle stream, without TLS.
+func (c *Client) GetIdleStreamSocket() syscall.RawConn {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return getSocket(c.idleStreams[0].stream).GetRaw()
 }
