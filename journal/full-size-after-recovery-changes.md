@@ -10,3 +10,67 @@ the serving path and the clients' connections have changed. Each change was meas
 3. What does an operation cost with TLS, in CPU time and latency, from 85 clients and from thousands?
 
 They need 300 workers with their own cores and links, so one run at full size, with [the project's scripts](many-machines.md#scripts-for-the-full-size).
+
+## The first run
+
+One run of 789fd20a, with TLS, a random run ID and the default settings, except for 10 GiB and four threads a worker, and no disk tier. The machines were those of the last run, with six cores for each shard.
+The load was 30,000 callers on 85 clients. Their network is a userspace tunnel that uses their cores, and their processors differ by up to a factor of two.
+
+**It took 594 core-hours, not the planned 310.** Starting the machines and copying the files took 136, where the rehearsal had suggested about 50. Three machines did not get the files, and the script waited 90 s for them: 65.
+Then a first attempt was stopped after 86 s of load. The host of one shard took 54 to 70% of its CPU time, [the rate fell to 2%](bugs/one-shard-slows-the-whole-bucket.md), and about 26,000 operations failed. None of its 10.8 million answers was wrong.
+The five shards with the most stolen time or the least speed were then replaced, so **the run below had a chosen store.** An earlier entry had advised that, and the scripts did not do it.
+
+|  | cold, 60 s | steady, 300 s | tenth, 25 s | rejoin, 20 s | slow, 40 s | rolling, 35 s | zone, 60 s | return, 30 s |
+|---|---|---|---|---|---|---|---|---|
+| Mean share of the rate, % | 95.1 | 99.2 | 99.1 | 99.0 | 99.3 | 99.3 | 73.5 | 7.6 |
+| Worst five seconds, % | 6.6 | 98 | 77 | 98 | 99 | 99 | 14 | 0.7 |
+| Full rate first; for good, after s | 24; 24 | 0; 0 | 5; 5 | 0; 0 | 0; 0 | 0; 0 | 26; never | never; never |
+| Failed operations | 0 | 0 | 1 | 0 | 0 | 0 | 754 | 510 |
+| A request, with the backlog: median; p99; slowest, ms | 11,010; 26,214; 41,943 | 3.6; 37,749; 150,995 | 6.7; 113,246; 159,384 | 4.4; 121,635; 167,772 | 3.7; 130,023; 192,938 | 3.7; 142,606; 209,715 | 12,583; 159,384; 251,658 | 28,312; 251,658; 285,213 |
+| The median generator's p99, ms | 17,826 | 27 | 1,114 | 47 | 33 | 39 | 15,204 | 44,040 |
+| The network's round trip: median; p99, ms | 6.8; 54 | 3; 41 | 3.5; 40 | 3.3; 47 | 3; 36 | 3; 41 | 3; 36 | 1.7; 14 |
+| Worker µs per operation | 245 | 113 | 150 | 156 | 128 | 135 | 188 | 1,894 |
+| The targets were out after: the first; all, s |  |  | 0.59; 0.93 |  | 2; 2.5 |  | 1.2; 1.2 |  |
+| Ring changes; other workers that left | 0; 0 | 0; 0 | 2; 0 | 5; 0 | 2; 0 | 14; 0 | 1; 0 | 6; 0 |
+| Members at the end | 300 | 300 | 270 | 300 | 298 | 298 | 198 | 298 |
+| LISTs/s | 101,518 | 81,645 | 88,713 | 81,192 | 82,988 | 82,964 | 86,175 | 81,510 |
+| HEADs/s | 19,003 | 469 | 2,741 | 497 | 546 | 530 | 5,741 | 1,152 |
+| Peer messages/s | 360,061 | 97,333 | 189,307 | 114,197 | 156,162 | 145,173 | 146,569 | 145,022 |
+| `ring_recalled`; `view_reopened`, per second | 0; 0 | 0.018; 0.39 | 30; 65 | 2; 0.05 | 2.7; 3 | 3.8; 11 | 10; 94 | 0.033; 0 |
+| Half; 90%; the last of the workers had 90% of their records, s | 23; 28; 42 |  | 1; 8; 10 | 1.1; 2; 18 |  |  | 16; 26; never | 1.5; 25; 27 |
+| Taken by the host, %: the last tenth of the workers; the others | 17; 4.9 | - | 7.5; 4.7 | 6; 5.4 | - | - | 13; 2.8 | 3.4; 2.8 |
+| Idle, %: the last tenth of the workers; the others | 24; 34 | - | 41; 44 | 53; 46 | - | - | 23; 40 | 73; 61 |
+| Workers' machines, %: the workers computing | 28 | 9.7 | 22 | 18 | 11 | 12 | 28 | 17 |
+| The workers in the kernel | 13 | 5.4 | 7.9 | 6.7 | 5.8 | 5.8 | 8.7 | 4.1 |
+| The emulator's frontend | 9.3 | 4.5 | 7.2 | 4.7 | 4.6 | 4.7 | 8.9 | 4.6 |
+| Taken by the host | 5.8 | 6.3 | 4.4 | 5.1 | 4.8 | 4.7 | 3.5 | 2.9 |
+| Disk | 0 | 0.00042 | 0.00015 | 0.00088 | 2.8e-05 | 3.2e-05 | 0 | 0.0012 |
+| Idle | 23 | 52 | 34 | 43 | 51 | 51 | 31 | 60 |
+| Sending: the network and all other time | 21 | 22 | 24 | 22 | 22 | 22 | 20 | 11 |
+| Calls inside the workers: all; the median worker; the fullest | 20,764; 53; 780 | 881; 2.4; 16 | 16,764; 56; 600 | 2,990; 4.3; 244 | 1,637; 5.1; 16 | 1,412; 3.6; 55 | 23,595; 81; 1,028 | 31,916; 97; 487 |
+| Waiting misses: all; the median worker; the fullest | 12,314; 37; 197 | 25; 0.08; 0.25 | 7,218; 26; 47 | 863; 0; 141 | 247; 0.8; 1.4 | 97; 0.24; 17 | 10,315; 51; 113 | 39,134; 92; 262 |
+| Calls that wait for admission: all; the median worker; the fullest | 3,123; 0; 626 | 0; 0; 0 | 25; 0; 15 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 5,950; 0; 823 | 162; 0; 161 |
+| Store requests queued in the workers: all; the median worker; the fullest | 3,255; 3.3; 125 | 696; 0.45; 25 | 2,110; 0; 190 | 798; 0; 98 | 1,026; 0; 66 | 947; 0; 39 | 8,949; 6.3; 2,399 | 2,316; 0; 973 |
+| Packets/s of a worker machine: median; most | 35,256; 44,815 | 24,839; 34,071 | 33,313; 43,137 | 28,607; 35,999 | 27,176; 34,740 | 27,503; 35,935 | 33,991; 43,061 | 10,145; 19,562 |
+| Packets/s of a generator machine: median; most | 37,033; 39,027 | 34,911; 35,284 | 38,395; 39,208 | 36,904; 37,150 | 35,698; 35,985 | 35,689; 35,853 | 28,081; 29,817 | 4,718; 6,071 |
+
+None of 629 million answers was wrong. `verify` checked 353,353 requests without a violation, until four seconds after the zone's loss. Its two later runs had not reported when the machines stopped.
+
+- **Steady.** No worker left, although a host took up to 55% of a machine. The p99 of all requests, 38 s, is the backlog of two generators, which sent 52 and 65% of their rate. The host of the slowest took 63% of its CPU time.
+  An operation took 113 µs with TLS, as it had without. Two workers on one machine take 87 µs at the same rates.
+- **[The cold start](cold-start-of-300.md)** waits for views until 15 s, and for partitions until 24 s. Its work would take these machines 18.6 s without any idle time.
+- **The tenth:** listings waited for three seconds, then misses while 100,000 replicas a second were restored and extended.
+- **The zone:** the recalls from every member were gone (at most 72 a second). But five of the 100 machines had 3 to 11% of idle time, and held the callers: [reopenings had doubled their views](overloaded-view-servers.md).
+- **The ring then collapsed, and did not recover in 110 s.** One worker could not refresh its views, every caller soon drew one of their paths, and [the new rules for slowness kept it in the ring](slow-departures.md).
+  The old rules had removed seven such workers. The zone's return deepened the fall, and about 55,000 operations failed. The wrong guess was that a worker which the ring's own work saturates should never leave.
+- The phases with 6,375 clients came after that, so they measured only the connections: 88,000 TLS handshakes a second, at 0.5 ms each, with no failed `Dial` and no departure.
+
+## The questions for a second run
+
+The collapse led to three changes, each tried only in the simulator: an overloaded server offers its views to another member, misses wait at their owners for a backlogged server, and load excuses a slow worker for only 20 to 40 s.
+Rings of 24 and 72 workers had not shown it.
+
+4. Do 300 workers now keep their rate through a zone's loss and its return?
+5. What do 6,375 separate clients cost a sound ring?
+
+That needs neither the five steady minutes nor the other faults.
