@@ -4,7 +4,7 @@ import "slices"
 
 // protocolBranches are the arguments of CountEvent in the state machines. A test keeps the list complete.
 var protocolBranches = []string{
-	"call_relayed", "call_retransmitted", "call_started_at_relay", "common_prefix_resolved", "conflict",
+	"call_paced", "call_relayed", "call_retransmitted", "call_started_at_relay", "common_prefix_resolved", "conflict",
 	"conflict_excused", "entry_evicted", "entry_refreshed", "extent_widened", "first_listing", "home_rebuilt", "hot_listing_moved",
 	"first_listing_confirmed", "first_listing_differed",
 	"directory_confirmed", "listed_marker_replaced", "listed_markers_confirmed", "marker_confirmed", "marker_evicted", "markers_confirmed_ahead", "marker_synced",

@@ -175,7 +175,9 @@ func (rr *roundRunner) sendRevocation(r *round, t target, done func(error)) {
 	if r.startedAt != 0 {
 		request.MaxAge = 2*rr.network.Now().Sub(r.startedAt) + rr.network.ScaleTimeout(rr.timing.Margin/4)
 	}
-	rr.callRevoke(t.Worker, request, r.deadline, func(reply *revokeReply, err error) {
+	method := revokeMethod
+	method.IsPaced = r.isOwnPath && r.startedAt != 0 // the round of a miss
+	rr.callRevoke(method, t.Worker, request, r.deadline, func(reply *revokeReply, err error) {
 		if departedAt := rr.network.GetDepartureTime(t.Worker); err != nil && departedAt != 0 {
 			rr.replaceDepartedTarget(r, t, departedAt)
 			done(nil)

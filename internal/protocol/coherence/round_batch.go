@@ -71,11 +71,11 @@ func (rr *roundRunner) batchRound(start func()) {
 
 func (rr *roundRunner) hasWaitingBatch() bool { return len(rr.batch.starts) > 0 }
 
-// callRevoke is revokeMethod.Call, except that it adds a small opening to the batch that is starting.
-func (rr *roundRunner) callRevoke(target peer.Worker, request *revokeRequest, deadline clock.Time, done func(*revokeReply, error)) {
+// callRevoke is method.Call, except that it adds a small opening to the batch that is starting.
+func (rr *roundRunner) callRevoke(method peer.Method[revokeRequest, revokeReply], target peer.Worker, request *revokeRequest, deadline clock.Time, done func(*revokeReply, error)) {
 	b := &rr.batch
 	if b.byTarget == nil || request.Opening == nil || len(request.Opening.ListedPrefixes) > 0 {
-		revokeMethod.Call(rr.network, target, request, deadline, done)
+		method.Call(rr.network, target, request, deadline, done)
 		return
 	}
 	call := b.byTarget[target.Incarnation]

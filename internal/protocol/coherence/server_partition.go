@@ -83,7 +83,7 @@ type viewStatus struct {
 }
 
 var (
-	fetchMethod = peer.Method[fetchRequest, fetchReply]{Name: "fetch"}
+	fetchMethod = peer.Method[fetchRequest, fetchReply]{Name: "fetch", IsPaced: true}
 	pollMethod  = peer.Method[fetchRequest, fetchReply]{
 		Name: "poll", IsBulk: true, IsBackground: true, GetHandlerDelay: func(*fetchReply) time.Duration { return 0 },
 	}

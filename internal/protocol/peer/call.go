@@ -47,6 +47,8 @@ type Method[Request, Reply any] struct {
 	IsBackground bool
 	// AwaitsDeparture keeps the call going until its target can hold no leases, not only until it has left the ring.
 	AwaitsDeparture bool
+	// IsPaced makes the call wait at this worker while its target has a backlog. No handler of a paced call may wait for another.
+	IsPaced bool
 	// GetHandlerDelay, if it is not nil, returns how long the handler has waited. The call then measures the round trip.
 	GetHandlerDelay func(*Reply) time.Duration
 }
@@ -67,6 +69,7 @@ type servingKey struct {
 
 // Handle registers the handler of m. The handler calls reply exactly once, now or in a later event.
 func (m Method[Request, Reply]) Handle(n *Network, handler func(from Worker, request *Request, reply func(*Reply, error))) {
+	n.isDeferrable[m.Name] = m.IsDeferrable()
 	n.handlers[m.Name] = func(envelope *Envelope, reply func(any, error)) {
 		handler(envelope.From, envelope.Body.(*Request), func(body *Reply, err error) { reply(body, err) })
 	}
@@ -86,7 +89,11 @@ func (m Method[Request, Reply]) Call(n *Network, to Worker, request *Request, de
 		c.getHandlerDelay = func(reply any) time.Duration { return getDelay(reply.(*Reply)) }
 	}
 	n.calls[n.lastCallID] = c
-	if !n.abortIfTargetIsGone(c) {
+	switch {
+	case n.abortIfTargetIsGone(c):
+	case m.IsPaced && to.Incarnation != n.Self.Incarnation:
+		n.startPacedCall(c)
+	default:
 		n.transmit(c)
 	}
 }
@@ -193,6 +200,9 @@ func (n *Network) HandleEnvelope(envelope *Envelope) {
 	}
 	c := n.calls[envelope.CallID]
 	n.recordReply(envelope, c)
+	if !n.isDeferrable[envelope.Method] { // Such requests have their own queue.
+		n.advanceBacklog(envelope.From.Incarnation, envelope.CallID)
+	}
 	switch {
 	case c == nil || c.request.To.Incarnation != envelope.From.Incarnation:
 	case envelope.Error != nil:

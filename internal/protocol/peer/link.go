@@ -23,7 +23,7 @@ const (
 	linkProbeInterval = 500 * time.Millisecond
 )
 
-var pingMethod = Method[Empty, Empty]{Name: "ping"}
+var pingMethod = Method[Empty, Empty]{Name: "ping", AwaitsDeparture: true}
 
 // Methods lists this package's calls, for decoding.
 var Methods = []Descriptor{pingMethod}

@@ -84,6 +84,9 @@ type Network struct {
 	refilledUntil clock.Time
 	links         map[ring.Incarnation]*link
 	congestion    congestion
+	// backlogs has the workers with unread paced calls. isDeferrable is by the name of a method.
+	backlogs     map[ring.Incarnation]*backlog
+	isDeferrable map[string]bool
 }
 
 // NewNetwork returns the Network of self.
@@ -95,6 +98,7 @@ func NewNetwork(self ring.Member, host Host, membership Membership, requestTimeo
 		calls:      map[uint64]*call{},
 		serving:    map[servingKey]Worker{},
 		links:      map[ring.Incarnation]*link{},
+		backlogs:   map[ring.Incarnation]*backlog{}, isDeferrable: map[string]bool{},
 	}
 	pingMethod.Handle(n, func(_ Worker, _ *Empty, reply func(*Empty, error)) { reply(&Empty{}, nil) })
 	return n
@@ -211,6 +215,7 @@ func (n *Network) SettleEpoch(settled *ring.Ring) bool {
 			n.departedAt[worker.Incarnation] = n.settledAt
 		}
 	}
+	maps.DeleteFunc(n.backlogs, func(_ ring.Incarnation, b *backlog) bool { return b.target.IsAbsentFrom(settled) })
 	n.abortCalls()
 	return true
 }

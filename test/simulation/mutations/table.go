@@ -12,7 +12,7 @@ type mutation struct {
 func removeRule(name, file string, edits ...string) mutation { return mutation{name, file, edits} }
 
 var mutations = slices.Concat(membershipMutations, coherenceMutations, strictMutations, routingMutations, partitionMutations, writeMutations, lifetimeMutations,
-	relayMutations, outageMutations, handoverMutations, slownessMutations, reopeningMutations)
+	relayMutations, outageMutations, handoverMutations, slownessMutations, reopeningMutations, pacingMutations)
 
 var writeMutations = []mutation{
 	removeRule("A write syncs before its acknowledgment", "worker/writethrough/machine.go",
