@@ -19,7 +19,7 @@ within 3 s share a call, and each call is two messages. The simulator's peak tes
 | A message that releases a registration | Not built. A lost one needs the check anyway. |
 | Ask each sharer once for all of its directories | Not built. A home has under three such directories, so the calls would remain for each pair of workers. |
 | Double the interval after each confirmation, up to 8 periods | `TestScriptUnusedMarkerIsForgotten` failed: a cluster stayed busy for longer after its last request. |
-| **That, but at most as many periods as the directory has sharers** | Chosen, with 4 periods instead of 8 [after a failing seed](bugs/lasting-sharers-outlast-the-idle-bound.md). The figures below are for 8. |
+| **That, but at most as many periods as the directory has sharers** | Chosen, with 3 periods instead of 8 [after two failing seeds](bugs/lasting-sharers-outlast-the-idle-bound.md). The figures below are for 8. |
 
 A record with views is still checked in each period, because each new sharer would watch a view that is gone. So is every record while the memory is full.
 
@@ -34,5 +34,5 @@ The 40 should thus fall to about 10, with the records that have views (calculate
 
 ## Cost
 
-A worker that has stopped sharing a directory stays a target of its rounds for about as long as it had shared it, and at most 4 periods instead of one. R10 allows a home more sharers than exist, so no safety rule changes.
+A worker that has stopped sharing a directory stays a target of its rounds for about as long as it had shared it, and at most 3 periods instead of one. R10 allows a home more sharers than exist, so no safety rule changes.
 3,000 seeds passed, and the five mutations of the home's records are still caught.

@@ -68,7 +68,7 @@ type memberRecord struct {
 // maxCheckInterval bounds how long a worker stays a target of rounds after it has stopped sharing a directory. In a large ring,
 // every worker shares hundreds of directories for good (journal/peer-reports.md).
 // With the expiry of a registration, it must fit in the 8 periods after which an unused cluster is idle.
-const maxCheckInterval = 4
+const maxCheckInterval = 3
 
 // anyDirectory is the directory of a record that makes its worker a sharer of all directories of the home (R11).
 const anyDirectory object.Path = ""
