@@ -31,7 +31,7 @@ DuckDB calls `glob`. For `*/*.parquet`, fsspec turns that into `find` with a `ma
 | Threads | None can start at exit |
 | **`find` lists 32 sibling directories at a time, on sessions of their own** | 0.32 to 0.37 s for the glob, with the same requests |
 
-A directory is still listed after its parent, so a commit marker's files are too. All listings start within the call. `walk` is unchanged, because its caller can prune and pause.
+All calls of a process [share the bound](bugs/concurrent-globs-exhaust-descriptors.md). A directory is still listed after its parent, so a commit marker's files are too. All listings start within the call. `walk` is unchanged, because its caller can prune and pause.
 
 On 200 files with four threads, the scan took 5.24, 5.35 and 4.89 s before, and 2.66, 2.72 and 2.27 s after. DuckDB with s3fs at the store took 6.0 to 7.0 s.
 

@@ -4,7 +4,7 @@ import itertools
 import os
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
-from ._batches import collect_batch, look_ahead, split_batches
+from ._batches import collect_batch, look_ahead
 from ._errors import decode_error, unwrap_result
 from ._reader import FileReader
 from ._sidecar import Session, get_sidecar
@@ -25,7 +25,27 @@ from ._types import (
 )
 from ._writer import FileWriter
 
-_LIST_CONCURRENCY = 32
+# Each call can always send one listing, so none waits for another. All calls of a process share this many more.
+_MAX_EXTRA_LISTINGS = 31
+
+# A token for each extra listing in progress. It has no lock, so that a signal handler can use it.
+_extra_listings: set[object] = set()
+os.register_at_fork(after_in_child=_extra_listings.clear)
+
+
+@contextlib.contextmanager
+def _reserve_extra_listings(paths: Iterator[str]) -> Iterator[list[str]]:
+    """Take as many of `paths` as _MAX_EXTRA_LISTINGS allows now."""
+    tokens: list[object] = []
+    reserved_paths: list[str] = []
+    try:
+        while len(_extra_listings) < _MAX_EXTRA_LISTINGS and (path := next(paths, None)) is not None:
+            tokens.append(object())
+            _extra_listings.add(tokens[-1])
+            reserved_paths.append(path)
+        yield reserved_paths
+    finally:
+        _extra_listings.difference_update(tokens)
 
 
 def _encode_markers(versions: Mapping[str, Version]) -> list[bytes]:
@@ -209,12 +229,15 @@ class Client:
 
     def _list_directories(self, paths: Iterable[str], limit: int | None = None) -> Iterator[tuple[str, list[Entry]]]:
         """Yield each path with its children, from concurrent listings. This uses no thread: none can start at exit."""
-        for batch in split_batches(paths, _LIST_CONCURRENCY):
-            sessions = [self._send_listing(path + "/", "/", limit) for path in batch]
-            listings: list[list[Entry]] = [[] for _ in batch]
-            for path, session, entries in zip(batch, sessions, listings, strict=True):
-                with contextlib.suppress(FileNotFoundError):
-                    entries += _receive_entries(session, path + "/")
+        remaining_paths = iter(paths)
+        for first_path in remaining_paths:
+            with _reserve_extra_listings(remaining_paths) as extra_paths:
+                batch = [first_path, *extra_paths]
+                sessions = [self._send_listing(path + "/", "/", limit) for path in batch]
+                listings: list[list[Entry]] = [[] for _ in batch]
+                for path, session, entries in zip(batch, sessions, listings, strict=True):
+                    with contextlib.suppress(FileNotFoundError):
+                        entries += _receive_entries(session, path + "/")
             yield from zip(batch, listings, strict=True)
 
     def _find_nonempty_directories(self, paths: Iterable[str]) -> Iterator[str]:
