@@ -17,6 +17,9 @@ const (
 	extentSize = maxUnsplitBlocks * native.BlockSize
 	// maxExtentCredit bounds the extents that a table's past queries add to a later one.
 	maxExtentCredit = 64
+	// Most of an extent may never be read. So extents are fetched only into the first 1/extentSpaceDivisor of the cache, and
+	// the rest stays free for pages. See journal/bugs/extents-evict-queried-columns.md.
+	extentSpaceDivisor = 3
 )
 
 // extentCredits is lossy: a collision forgets a read, or merges two tables.
@@ -74,7 +77,7 @@ func (c *extentCredits) recordRead(request *native.BlockRequest) {
 func (s *Service) canFetchExtent(request *native.BlockRequest) bool {
 	start, end := getReadExtent(request)
 	return end-start <= extentSize && s.extents.findCredit(request.Path).Load() > 0 &&
-		!s.speculation.isPaused(s.cache.FindQuotaIndex(request.Path))
+		!s.speculation.isPaused(s.cache.FindQuotaIndex(request.Path)) && !s.cache.ExceedsFraction(request.Path, extentSpaceDivisor)
 }
 
 // widenToExtent spends a credit, if it can, to make request read its extent.
