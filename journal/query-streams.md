@@ -1,5 +1,8 @@
 # Streams of column queries: pages for one query, extents for many
 
+**Extents were removed again,** because they [evicted the queried columns](bugs/extents-evict-queried-columns.md). The problem below is open, and 79bf1432 holds the design.
+"Now" means that commit. Without extents, the first stream of the results takes 1,559, 1,832 and 1,737 store reads, as d893da3a does (1,553, 1,839 and 1,742).
+
 ## Problem
 
 [Pages](column-reads.md) cut a cold query's bytes to a fifth. But where 0.1.0 had a whole file after two or three GETs, each column of each version now took its own.

@@ -261,21 +261,3 @@ func TestLongestPrefixWithAFieldApplies(t *testing.T) {
 		}
 	}
 }
-
-func TestExceedsFractionOfATierOrAQuota(t *testing.T) {
-	runCapacityTest(t, func(f *capacityFixture) {
-		expectExceeded := func(prefix string, expected bool) {
-			f.Helper()
-			if isExceeded := f.ExceedsFraction(newKey(prefix, 0).Path, 2); isExceeded != expected {
-				f.Errorf("ExceedsFraction of %s is %t, expected %t", prefix, isExceeded, expected)
-			}
-		}
-		f.setRules(newRule("limited", 10, 0))
-		expectExceeded("limited", false)
-		f.readEpoch("limited", 8)
-		expectExceeded("limited", true)
-		expectExceeded("other", false)
-		f.readEpoch("other", 50)
-		expectExceeded("other", true)
-	})
-}

@@ -1,11 +1,5 @@
 package blockcache
 
-import (
-	"slices"
-
-	"github.com/loxbridge/ringcache/internal/object"
-)
-
 // TierStats describes one tier.
 type TierStats struct {
 	UsedBytes     int64 `json:"used_bytes"`
@@ -48,15 +42,4 @@ func (s *TierStats) add(t *tier) {
 	s.BlockCount += t.entryCount.Load()
 	s.EvictionCount += t.evictionCount.Load()
 	s.RejectionCount += t.rejectionCount.Load()
-}
-
-// ExceedsFraction reports whether any tier uses more than 1/divisor of its capacity, or of the quota of path. It takes no lock.
-func (c *Cache) ExceedsFraction(path object.Path, divisor int64) bool {
-	exceedsFraction := func(t *tier) bool {
-		plan := t.getPlan()
-		owner := plan.byID[plan.findAccount(path)].quotaOwner
-		quotaUsedBytes, _, _ := t.sumAccounts(plan.byID[owner].quotaMembers)
-		return t.isFull((divisor-1)*t.chargedBytes.Load()) || (owner != 0 && quotaUsedBytes > plan.quotas[owner]/divisor)
-	}
-	return exceedsFraction(c.memory) || slices.ContainsFunc(c.lowestTiers, exceedsFraction)
 }

@@ -35,7 +35,8 @@ func (s *Service) startPrefetch(ctx context.Context, request *native.BlockReques
 		return
 	}
 	if native.HasPages(request.Path, request.Version.Size) {
-		if first, end, ok := s.selectPages(request); ok && !s.prefetchPages(ctx, request, first, end) {
+		if first, end, ok := s.selectPages(request); ok {
+			s.prefetchPages(ctx, request, first, end)
 			return
 		}
 		trimToWholeBlocks(request)
@@ -71,7 +72,6 @@ func (s *Service) readBlock(
 	ctx context.Context, request *native.BlockRequest, onHit func(blockcache.Hit),
 ) (native.Buffer, *flight, error) {
 	key, offset := blockcache.Key{Path: request.Path, Index: request.Offset / native.BlockSize}, request.Offset%native.BlockSize
-	s.extents.recordRead(request)
 	s.written.WaitForBlock(ctx, key, request.Version)
 	for arrivedAt, hasWaited := clock.Now(), false; ; hasWaited = true {
 		if hit, from, ok := s.findBlock(key, request.Version, offset, request.Length); ok {
@@ -171,12 +171,8 @@ func (s *Service) joinFlight(
 		f := s.addFlightLocked(key)
 		return f, false, s.startTaskLocked(func(ctx context.Context) { s.copyFromBlockOwner(ctx, *blockOwner, owned, f) })
 	}
-	hasPages := native.HasPages(owned.Path, owned.Version.Size)
-	if hasPages {
-		s.widenToExtent(&owned)
-	}
-	getNextFetch := s.getFetchPlanLocked(&owned, admission)
-	if hasPages {
+	getNextFetch := s.getFetchPlanLocked(request, admission)
+	if native.HasPages(owned.Path, owned.Version.Size) {
 		trimToWholeBlocks(&owned)
 	}
 	isUnclaimed := func(index int64) bool {

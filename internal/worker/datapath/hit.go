@@ -63,9 +63,6 @@ func (s *Service) TryRead(request native.ReadRequest, now clock.Time) (result na
 			return native.ReadResult{}, false
 		}
 	}
-	if result.Size > native.BlockSize {
-		s.extents.recordRead(&native.BlockRequest{Path: request.Path, Version: result.Fingerprint, Offset: offset, Length: length})
-	}
 	result.Data = s.serveHit(hit, sourceMemory, request.Path, result.Fingerprint, 0)
 	return result, true
 }
@@ -103,7 +100,6 @@ func (s *Service) TryReadBlock(request native.BlockRequest) (native.Buffer, bool
 		return native.Buffer{}, false
 	}
 	data := s.serveHit(hit, sourceMemory, request.Path, request.Version, key.Index)
-	s.extents.recordRead(&request)
 	data.IsShared = s.sharing.recordRead(&request)
 	return data, true
 }

@@ -91,13 +91,10 @@ func (s *Service) readPages(ctx context.Context, request *native.BlockRequest, f
 	return native.Buffer{}, errRetryLookup
 }
 
-// prefetchPages returns true if the caller is to prefetch the extent of the pages instead.
-func (s *Service) prefetchPages(ctx context.Context, request *native.BlockRequest, first, end int64) (needsExtent bool) {
-	if s.speculation.isPaused(s.cache.FindQuotaIndex(request.Path)) || s.isCached(request.Path, request.Version, request.Offset/native.BlockSize) {
-		return false
+func (s *Service) prefetchPages(ctx context.Context, request *native.BlockRequest, first, end int64) {
+	if !s.speculation.isPaused(s.cache.FindQuotaIndex(request.Path)) && !s.isCached(request.Path, request.Version, request.Offset/native.BlockSize) {
+		_, _ = s.joinPageFlights(ctx, request, first, end) // The read reports any failure.
 	}
-	_, err := s.joinPageFlights(ctx, request, first, end) // The read reports any failure.
-	return errors.Is(err, errNeedsWholeBlock) && s.canFetchExtent(request)
 }
 
 // assemblePages copies the bytes of request from completed flights and from the cache. It returns false if a page is in neither.
@@ -154,10 +151,7 @@ func (s *Service) joinPageFlights(ctx context.Context, request *native.BlockRequ
 	if s.ctx.Err() != nil {
 		return nil, errClosed
 	}
-	needsFetch := slices.ContainsFunc(missing, func(index int64) bool { return s.flights[newBlockKey(path, version, index)] == nil })
-	blockFlight := s.flights[newBlockKey(path, version, blockIndex)]
-	isBlockInFlight := blockFlight != nil && blockFlight.isFromStore.Load() // Any other flight can be a claim that is released.
-	if len(s.flights) >= maxPagedFlights || (needsFetch && (isBlockInFlight || s.canFetchExtent(request))) {
+	if len(s.flights) >= maxPagedFlights {
 		return nil, errNeedsWholeBlock
 	}
 	flights := make(map[int64]*flight, len(missing))

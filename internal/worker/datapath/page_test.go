@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -35,9 +36,6 @@ func TestColumnReadsFetchOnlyTheirPages(t *testing.T) {
 		{"a column around two whole blocks", newRange(10*block-page, 2*block+2*page), 3, 2*block + 2*page},
 		{"a whole block in a partly cached run", newRange(13*block, block), 1, block},
 	} {
-		for _, service := range c.services { // The previous case has repeated its read.
-			service.extents.findCredit(path).Store(0)
-		}
 		initialBytes := c.Control.GetStats().BytesServed
 		c.expectRead(path, test.selected, 1)
 		c.expectRequests("cold: "+test.description, test.expectedGets, 0)
@@ -153,5 +151,40 @@ func TestHungDiskWriteDoesNotDelayTheOtherPagesOfAFetch(t *testing.T) {
 	})
 	if cachedCount := countCachedPages(); cachedCount != pageCount {
 		t.Errorf("%d of %d pages were offered to the cache when the first write timed out, expected all", cachedCount, pageCount)
+	}
+}
+
+// The table has twice the size of the cache, and the queried columns a sixteenth. See journal/bugs/extents-evict-queried-columns.md.
+func TestQueriedColumnsOfALargeTableStayCached(t *testing.T) {
+	const fileCount, fileSize, roundCount, queryCount = 32, 8 * block, 6, 64
+	const columnsSize = fileCount * fileSize / block * native.PageSize
+	c := startCluster(t, 1)
+	var paths []object.Path
+	for day := range fileCount {
+		path, _ := c.put(fmt.Sprintf("table/day=%d/part.parquet", day), 1, fileSize)
+		paths = append(paths, path)
+	}
+	service := c.getBlockOwner(paths[0], 0)
+	readColumns := func(path object.Path) {
+		for offset := int64(native.PageSize); offset < fileSize; offset += block {
+			c.expectRead(path, newRange(offset, native.PageSize), 1)
+		}
+		service.waitForFlights(t)
+	}
+	for _, path := range paths {
+		readColumns(path)
+		readColumns(path)
+	}
+	generator := rand.New(rand.NewPCG(1, 1))
+	var fetchedBytes int64
+	for range roundCount {
+		initialBytes := c.Control.GetStats().BytesServed
+		for range queryCount {
+			readColumns(paths[generator.IntN(fileCount)])
+		}
+		fetchedBytes = c.Control.GetStats().BytesServed - initialBytes
+	}
+	if fetchedBytes > columnsSize {
+		t.Errorf("the last round fetched %d bytes, expected at most the %d of the columns", fetchedBytes, columnsSize)
 	}
 }

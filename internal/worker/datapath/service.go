@@ -141,7 +141,6 @@ type Service struct {
 	copySlots   *semaphore.Weighted
 	load        loadTable
 	sharing     sharingTable
-	extents     extentCredits
 	speculation speculation
 	splitter    splitter
 	provisional provisionalTable
