@@ -35,4 +35,7 @@ the columns lie in most blocks of an extent, so their hits keep the unread bytes
 
 **Cost.** Queries beside an ingest again take about seven times the store reads of 0.1.0. A second attempt could store an extent as pages, so that the unread ones are evicted first. That was not built.
 
+**A lead, not traced.** In two of the three ingest runs with the fix, the client gave up on one file after five restarts, and in none of nine with d893da3a.
+Its last three GETs of the footer, which have no `If-Match`, each got 412 within 7 ms. [0.1.0 and the extents](../query-streams.md) had failed reads too. No byte was wrong.
+
 **Test.** `TestQueriedColumnsOfALargeTableStayCached`. With extents, its last round fetched 240 MiB for columns of 8 MiB.
