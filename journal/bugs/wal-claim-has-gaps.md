@@ -27,7 +27,7 @@ SQLite ignores the result of `close`, so content that a holder cannot store now 
 **Failed attempt.** The first comparison covered only open files. But the last connection closes the log before deleting it. A mount that was paused in between took the claim again, and deleted a successor's log, since the database was unchanged
 (`pause-before-unlink` showed it). A log that no holder has open must now be absent or empty.
 
-**Still not covered,** by reading; none of this was run:
+**Still not covered.** These were found by reading, and [a tester has reproduced them](sqlite-claim-misses-four-cases.md):
 
 - An encrypted database, as of SQLCipher, has no plain header, so it has no claim once it has content.
 - A rename or unlink on *another* mount checks no claim. The writer's next upload then fails.

@@ -151,12 +151,27 @@ func (f *fileSystem) saveContentLocked(s *sharedFile, cause error) (name string)
 	if err == nil {
 		name, err = saveFile(f.SpoolDirectory, s.newSpoolReader())
 	}
+	f.logSavedContent(s.owner.path, name, err, cause)
 	if err != nil {
-		f.Logger.Error("cannot save unstored content", "path", s.owner.path, "error", errors.Join(err, cause))
 		return ""
 	}
-	f.Logger.Error("saved unstored content", "path", s.owner.path, "saved_file", name, "error", cause)
 	return name
+}
+
+// saveUploadingContent is saveContentLocked for a file whose lock an upload holds. Without an upload, it does nothing.
+func (f *fileSystem) saveUploadingContent(s *sharedFile, cause error) {
+	if spool := s.uploadingSpool.Load(); spool != nil {
+		name, err := saveFile(f.SpoolDirectory, io.NewSectionReader(spool, 0, s.size.Load()))
+		f.logSavedContent(f.paths.getPath(s.owner), name, err, cause)
+	}
+}
+
+func (f *fileSystem) logSavedContent(path object.Path, name string, saveError, cause error) {
+	if saveError != nil {
+		f.Logger.Error("cannot save unstored content", "path", path, "error", errors.Join(saveError, cause))
+		return
+	}
+	f.Logger.Error("saved unstored content", "path", path, "saved_file", name, "error", cause)
 }
 
 func saveFile(directory string, content io.Reader) (name string, err error) {

@@ -6,6 +6,8 @@ import (
 	"context"
 	"io"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -324,4 +326,36 @@ func testOpenDuringUnlink(f fixture) {
 		_, err = io.ReadAll(reader)
 	}
 	knownissue.CheckRace(f.T, err == nil || os.IsNotExist(err), "a file that is opened during its unlink is absent or stays readable")
+}
+
+func TestShutdownSavesKilledWritersUploads(t *testing.T) {
+	if clustertest.DelegateToOwnProcess(t) {
+		return
+	}
+	spoolDirectory := t.TempDir()
+	f := startCluster(t).startMount("--timeout=1s", "--spool-dir", spoolDirectory)
+	keys := f.killWriterDuringHeldUploads()
+	defer f.clearFaults()
+	f.mount.Signal(syscall.SIGTERM)
+	isSaved := false
+	for deadline := time.Now().Add(10 * time.Second); !isSaved && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		savedNames, err := filepath.Glob(filepath.Join(spoolDirectory, "ringcache-unstored-*"))
+		f.check(err)
+		isSaved = len(savedNames) >= len(keys)
+	}
+	if !isSaved {
+		t.Fatal("the shutdown has not saved the files of a killed writer within 10 times --timeout")
+	}
+	f.waitUntil("each saved file has the content of one key", func() bool {
+		savedNames, err := filepath.Glob(filepath.Join(spoolDirectory, "ringcache-unstored-*"))
+		f.check(err)
+		var contents []string
+		for _, name := range savedNames {
+			content, err := os.ReadFile(name)
+			f.check(err)
+			contents = append(contents, string(content))
+		}
+		slices.Sort(contents)
+		return slices.Equal(contents, keys)
+	})
 }

@@ -180,6 +180,7 @@ func (f *fileSystem) checkFilesAreStored() (err error) {
 			// An upload holds the lock for as long as the store takes.
 			for !s.owner.mu.TryLock() {
 				if err := clock.Sleep(ctx, 10*time.Millisecond); err != nil {
+					f.saveUploadingContent(s, err)
 					return err
 				}
 			}

@@ -37,6 +37,8 @@ type handle struct {
 	wasRefusedWALClaim atomic.Bool
 	// wasWALHolder is set once the handle has held a claim. With hasSeenWALHeader, a hold outlasts the handle's locks.
 	wasWALHolder, hasSeenWALHeader atomic.Bool
+	// isWritingWALBackup is set from a backup's write of a header that selects WAL mode until the end of its transaction.
+	isWritingWALBackup atomic.Bool
 	// killedCloses has the closes by killed processes that are in progress. They can outlast their FLUSH.
 	killedCloses sync.WaitGroup
 

@@ -34,10 +34,10 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *gofuse.ReleaseIn) {
 		removeHandle()
 		return
 	}
+	h.killedCloses.Wait() // A shutdown does not wait for these, but saves their content.
 	// The mount exits only after this first attempt, which leaves the content either stored or saved.
 	f.releases.RLock()
 	defer f.releases.RUnlock()
-	h.killedCloses.Wait()
 	h.path.mu.Lock()
 	finish := func() {
 		f.leaveSharedLocked(h)

@@ -22,6 +22,8 @@ type sharedFile struct {
 	isImmutable atomic.Bool
 	// wasChangedByMapping is set from the write-back of a page until the file has no handle.
 	wasChangedByMapping atomic.Bool
+	// uploadingSpool is spool during an upload, which holds owner.mu and does not change the content. Otherwise it is nil.
+	uploadingSpool atomic.Pointer[spoolFile]
 
 	// origin is the node of the version whose inode number the file has, or nil. The file's handles pin it, so that no
 	// other node gets that number. originKey is its key, or zero once unlinkOriginsLocked has unlinked it.

@@ -83,6 +83,8 @@ func (f *fileSystem) tryStoreLocked(s *sharedFile, cause uploadCause) error {
 	plan := planUpload(s.describe(nil), cause)
 	err := f.loadSpoolLocked(s, 0)
 	if err == nil {
+		s.uploadingSpool.Store(s.spool)
+		defer s.uploadingSpool.Store(nil)
 		err = f.uploadLocked(s, plan)
 	}
 	if isFailedCondition(err) {

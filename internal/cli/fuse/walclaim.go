@@ -22,9 +22,11 @@ import (
 //
 //  1. SQLite's first lock of a file whose header selects WAL mode takes a claim on the path, as does its write of that header.
 //     While another mount has the claim, the lock fails with EAGAIN, before SQLite has opened the log or the index.
-//     The write that selects WAL mode is stored at once, since other mounts know of the mode only from the header.
+//     The write that selects WAL mode is stored at once, since other mounts know of the mode only from the header. A backup
+//     writes that header before its other pages, and is stored at the end of its transaction.
 //     The locks of an empty file and the write of a rollback journal take the claim too, but only until the unlock. Otherwise the
 //     second of two mounts that select WAL mode would leave a hot journal, whose rollback undoes the first one's commits.
+//     So does the lock that precedes a rollback, since the journal can be that of another mount's running transaction.
 //  2. The claim lasts until those descriptors, and the writable ones of the log and the index, are closed and stored. It covers
 //     every name that this mount gives the database meanwhile.
 //  3. A mount that has lost the claim starts no transaction that writes, and writes, stores, moves and removes none of the three files.
@@ -34,12 +36,16 @@ import (
 const (
 	// The locks on a database are within sqliteLockByteCount bytes from sqlitePendingByte. The VFS decides which comes first.
 	sqlitePendingByte, sqliteLockByteCount = 1 << 30, 512
+	// A transaction that writes a database with a rollback journal locks sqliteReservedByte.
+	sqliteReservedByte = sqlitePendingByte + 1
 	// A writer and a checkpoint lock these bytes of the index.
 	walWriteLockByte, walCheckpointLockByte = 120, 121
 
 	sqliteMagic = "SQLite format 3\x00"
 	// The last byte of a header of sqliteHeaderLength is walReadVersion in WAL mode.
 	sqliteHeaderLength, walReadVersion = 20, 2
+	// The schema cookie is a field of the header that every change of the schema increments.
+	schemaCookieOffset, schemaCookieLength = 40, 4
 )
 
 const walLogSuffix = "-wal"
@@ -58,6 +64,23 @@ func listWALDatabasePaths(path object.Path) []object.Path {
 
 func isWALHeader(data []byte) bool {
 	return len(data) >= sqliteHeaderLength && string(data[:len(sqliteMagic)]) == sqliteMagic && data[sqliteHeaderLength-1] == walReadVersion
+}
+
+// getSchemaCookie returns zeros for an empty database.
+func getSchemaCookie(header []byte) (cookie [schemaCookieLength]byte) {
+	copy(cookie[:], header[min(len(header), schemaCookieOffset):])
+	return cookie
+}
+
+// isRecoveryLock reports whether request upgrades a shared lock without sqliteReservedByte. Outside WAL mode, SQLite does that only to
+// roll back a journal that it takes for hot.
+func isRecoveryLock(request fileLock) bool {
+	isCallersLock := func(l fileLock) bool { return l.isSQLiteLock() && l.owner == request.owner }
+	isReservedLock := func(l fileLock) bool {
+		return isCallersLock(l) && l.Typ == syscall.F_WRLCK && l.Start <= sqliteReservedByte && l.End >= sqliteReservedByte
+	}
+	locks := &request.handle.path.locks
+	return request.Typ == syscall.F_WRLCK && !isReservedLock(request) && locks.containsFunc(isCallersLock) && !locks.containsFunc(isReservedLock)
 }
 
 func (l fileLock) isSQLiteLock() bool {
@@ -121,6 +144,20 @@ func (t *walClaimTable) findClaim(path object.Path) *walClaim {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.byPath[path]
+}
+
+// isOpenInWALMode reports whether a holder of the claim on path has seen a header that selects WAL mode.
+func (t *walClaimTable) isOpenInWALMode(path object.Path) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if claim := t.byPath[path]; claim != nil {
+		for h := range claim.holders {
+			if h.hasSeenWALHeader.Load() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // addCompanion follows the open of path for writing, which can be the log or the index of a claimed database.
@@ -208,6 +245,9 @@ func (f *fileSystem) checkWALClaimForLock(request fileLock) error {
 	if f.IsReadOnly || path == "" {
 		return nil
 	}
+	if err := f.storeFinishedBackup(request); err != nil {
+		return err
+	}
 	isEarlierLock := func(l fileLock) bool { return l.isSQLiteLock() && l.handle == h }
 	if claim == nil && !h.path.locks.containsFunc(isEarlierLock) {
 		header, err := f.readSQLiteHeader(h)
@@ -215,7 +255,11 @@ func (f *fileSystem) checkWALClaimForLock(request fileLock) error {
 			return err
 		}
 	}
-	return f.holdWALClaim(path, h, request.owner, isWAL, isEmpty)
+	isHeldUntilUnlock := isEmpty || isRecoveryLock(request)
+	if claim == nil && !isWAL && !isHeldUntilUnlock && !f.walClaims.isOpenInWALMode(path) {
+		return nil // Overlapping readers would prolong the claim of a rollback journal without limit.
+	}
+	return f.holdWALClaim(path, h, request.owner, isWAL, isHeldUntilUnlock)
 }
 
 // checkWALClaimForWrite precedes a write(2), and reports whether that changes a database to WAL mode. With locking_mode=EXCLUSIVE,
@@ -238,7 +282,24 @@ func (f *fileSystem) checkWALClaimForWrite(h *handle, lockOwner uint64, data []b
 		return false, err
 	}
 	header, err := f.readSQLiteHeader(h)
-	return !isWALHeader(header) && !h.file.isImmutable.Load(), err // An immutable file has only one upload.
+	if err != nil || isWALHeader(header) || h.file.isImmutable.Load() { // An immutable file has only one upload.
+		return false, err
+	}
+	// A backup also writes this header, but with a new schema cookie, and before its other pages.
+	isBackup := getSchemaCookie(header) != getSchemaCookie(data)
+	h.isWritingWALBackup.Store(isBackup)
+	return !isBackup, nil
+}
+
+// storeFinishedBackup stores a backup that selects WAL mode once request downgrades its lock. With synchronous=OFF, no fsync has.
+func (f *fileSystem) storeFinishedBackup(request fileLock) error {
+	h := request.handle
+	if request.Typ != syscall.F_RDLCK || !h.isWritingWALBackup.Swap(false) {
+		return nil
+	}
+	h.path.mu.Lock()
+	defer h.path.unlock()
+	return f.storeLocked(h.file, causeRequest)
 }
 
 // checkWALClaimForJournal precedes a write of the header of path, which can be the rollback journal of a transaction of the process
@@ -343,7 +404,7 @@ func (f *fileSystem) checkWALFilesAreCurrent(ctx context.Context, claim *walClai
 
 // readSQLiteHeader returns fewer bytes for a shorter file.
 func (f *fileSystem) readSQLiteHeader(h *handle) ([]byte, error) {
-	header := make([]byte, sqliteHeaderLength)
+	header := make([]byte, schemaCookieOffset+schemaCookieLength)
 	if h.file != nil {
 		return f.readShared(h, header, 0, true)
 	}
@@ -356,11 +417,11 @@ func (f *fileSystem) readSQLiteHeader(h *handle) ([]byte, error) {
 	return header[:length], err
 }
 
-// holdWALClaim makes h a holder of the claim on path, and takes that if necessary. Unless isWAL or mayBecomeWAL, it only joins
+// holdWALClaim makes h a holder of the claim on path, and takes that if necessary. Unless isWAL or isHeldUntilUnlock, it only joins
 // other holders.
-func (f *fileSystem) holdWALClaim(path object.Path, h *handle, lockOwner uint64, isWAL, mayBecomeWAL bool) error {
+func (f *fileSystem) holdWALClaim(path object.Path, h *handle, lockOwner uint64, isWAL, isHeldUntilUnlock bool) error {
 	isNewHolder := h.walClaim.Load() == nil
-	claim := f.walClaims.addHolder(path, h, lockOwner, isWAL || mayBecomeWAL)
+	claim := f.walClaims.addHolder(path, h, lockOwner, isWAL || isHeldUntilUnlock)
 	if claim == nil {
 		return nil
 	}
