@@ -16,7 +16,7 @@ They need 300 workers with their own cores and links, so one run at full size, w
 One run of 789fd20a, with TLS, a random run ID and the default settings, except for 10 GiB and four threads a worker, and no disk tier. The machines were those of the last run, with six cores for each shard.
 The load was 30,000 callers on 85 clients. Their network is a userspace tunnel that uses their cores, and their processors differ by up to a factor of two.
 
-**It took 594 core-hours, not the planned 310.** Starting the machines and copying the files took 136, where the rehearsal had suggested about 50. Three machines did not get the files, and the script waited 90 s for them: 65.
+**It took 594 core-hours, not the planned 310.** Starting the machines and copying the files took 136, where the plan allowed at most 70. Three machines did not get the files, and the script waited 90 s for them: 65.
 Then a first attempt was stopped after 86 s of load. The host of one shard took 54 to 70% of its CPU time, [the rate fell to 2%](bugs/one-shard-slows-the-whole-bucket.md), and about 26,000 operations failed. None of its 10.8 million answers was wrong.
 The five shards with the most stolen time or the least speed were then replaced, so **the run below had a chosen store.** An earlier entry had advised that, and the scripts did not do it.
 
@@ -74,3 +74,68 @@ Rings of 24 and 72 workers had not shown it.
 5. What do 6,375 separate clients cost a sound ring?
 
 That needs neither the five steady minutes nor the other faults.
+
+## The second run
+
+One run of d7c622da took 204 core-hours, on other machines of the same sizes. Four of the 20 shards were exchanged beforehand for faster spares. With the binary compressed, copying the files took 18 s instead of 155.
+
+**Its hosts were far busier, so it is no comparison of the two commits.** In the cold start they took 40% or more of 11 workers' machines, and up to 67%. In the first run that was one machine, at 53%.
+The cold start had not ended when the zone was lost, so no phase was steady, and the clients' phases met a backlog of over a minute.
+
+|  | cold, 50 s | steady, 20 s | zone, 60 s | return, 50 s | clients-10, 15 s | clients-35, 15 s | clients-100, 25 s |
+|---|---|---|---|---|---|---|---|
+| Mean share of the rate, % | 12.8 | 33.5 | 34.5 | 57.8 | 25.4 | 68.3 | 79.5 |
+| Worst five seconds, % | 3.5 | 0.35 | 2 | 13 | 9.7 | 50 | 55 |
+| Full rate first; for good, after s | never; never | never; never | 59; 59 | 36; never | never; never | 11; 11 | never; never |
+| Failed operations | 5,310 | 689 | 2,181 | 0 | 0 | 0 | 0 |
+| A request, with the backlog: median; p99; slowest, ms | 39,846; 44,040; 50,332 | 147; 46,137; 56,623 | 39,846; 48,234; 58,720 | 62,915; 75,497; 96,469 | 67,109; 88,080; 109,052 | 79,692; 100,663; 121,635 | 83,886; 113,246; 142,606 |
+| The median generator's p99, ms | 44,040 | 44,040 | 46,137 | 67,109 | 79,692 | 88,080 | 104,858 |
+| The network's round trip: median; p99, ms | 3.3; 105 | 3.1; 91 | 3.7; 91 | 4.7; 87 | 5.4; 91 | 10; 98 | 8.7; 110 |
+| Worker µs per operation | 1,924 | 409 | 434 | 310 | 920 | 321 | 207 |
+| The targets were out after: the first; all, s |  |  | 0.97; 1.3 |  |  |  |  |
+| Ring changes; other workers that left | 22; 14 | 2; 2 | 7; 4 | 8; 3 | 0; 0 | 5; 3 | 5; 4 |
+| Members at the end | 299 | 299 | 196 | 293 | 293 | 293 | 290 |
+| LISTs/s | 101,112 | 83,397 | 89,242 | 83,366 | 91,968 | 86,123 | 83,254 |
+| HEADs/s | 29,453 | 1,285 | 4,070 | 2,561 | 1,782 | 4,298 | 1,665 |
+| Peer messages/s | 621,522 | 341,202 | 221,344 | 261,971 | 379,130 | 371,341 | 218,180 |
+| `ring_recalled`; `view_reopened`, per second | 233; 5 | 29; 3.4 | 107; 124 | 18; 3.8 | 14; 0.21 | 64; 8.2 | 18; 4.7 |
+| Half; 90%; the last of the workers had 90% of their records, s | 42; 48; never |  | 20; 31; never | 1.6; 15; 33 |  |  |  |
+| Taken by the host, %: the last tenth of the workers; the others | 43; 7 | - | 33; 7.8 | 22; 9.9 | - | - | - |
+| Idle, %: the last tenth of the workers; the others | 14; 35 | - | 16; 36 | 40; 42 | - | - | - |
+| Workers' machines, %: the workers computing | 23 | 12 | 26 | 22 | 23 | 21 | 15 |
+| The workers in the kernel | 10 | 5.8 | 9.2 | 7.2 | 7.9 | 8.2 | 7.3 |
+| The emulator's frontend | 8.5 | 5.3 | 9.3 | 5.1 | 5.7 | 5.6 | 5.3 |
+| Taken by the host | 10 | 11 | 9.6 | 9.3 | 9.5 | 10 | 13 |
+| Disk | 2.3e-05 | 0.00011 | 0 | 0.0011 | 0.00037 | 0 | 0 |
+| Idle | 32 | 52 | 31 | 38 | 37 | 33 | 39 |
+| Sending: the network and all other time | 15 | 13 | 14 | 18 | 17 | 21 | 21 |
+| Calls inside the workers: all; the median worker; the fullest | 29,255; 50; 2,180 | 16,279; 38; 922 | 28,359; 105; 1,209 | 21,557; 52; 317 | 53,818; 176; 414 | 52,686; 145; 2,362 | 57,333; 153; 2,986 |
+| Waiting misses: all; the median worker; the fullest | 15,591; 42; 422 | 7,654; 25; 77 | 14,539; 70; 280 | 15,974; 26; 179 | 33,801; 116; 143 | 19,995; 68; 180 | 23,399; 79; 196 |
+| Calls that wait for admission: all; the median worker; the fullest | 9,837; 0; 1,872 | 843; 0; 275 | 4,012; 0; 695 | 279; 0; 115 | 1,065; 0; 216 | 3,891; 0; 1,729 | 2,273; 0; 851 |
+| Store requests queued in the workers: all; the median worker; the fullest | 7,005; 6; 588 | 4,611; 0; 685 | 13,269; 17; 1,644 | 13,544; 0; 3,625 | 13,790; 0; 3,308 | 6,024; 0; 1,089 | 7,305; 0; 1,549 |
+| Packets/s of a worker machine: median; most | 25,530; 29,872 | 20,017; 24,124 | 25,519; 29,458 | 26,275; 33,748 | 27,020; 35,110 | 36,340; 49,120 | 31,726; 60,285 |
+| Packets/s of a generator machine: median; most | 8,454; 8,834 | 14,756; 16,850 | 15,247; 16,343 | 25,240; 28,513 | 26,730; 28,178 | 43,249; 48,538 | 42,378; 47,163 |
+
+None of 117 million answers was wrong. `verify` ran throughout, and checked 32,350 requests without a violation. Seven of them failed.
+
+- **The ring did not collapse for good.** It regained the rate 59 s after the zone's loss, once three workers on starved machines had left for slowness. After the zone's return it fell to 8% in a second, and recovered when two more had left.
+  Retransmissions stayed under 200 a second in every phase, against 5,000 to 16,000 in the collapse. No operation failed after the zone's phase.
+- **[Starved workers kept rejoining.](bugs/starved-workers-keep-rejoining.md)** Seven workers on four machines were removed as silent, and were back within seconds, one of them four times in 34 s. Their hosts had taken 45 to 73% of the CPU time.
+  The cold start had 22 ring changes, and 5,310 failed operations. Every departure of the run that no fault caused was on a machine that lost 32% or more.
+- **6,375 separate clients** with TLS served 80% of the rate in their 25 s, and 108% in a second, with no failed operation. A worker had up to 14,758 connections and 15,934 open files, and at most 3.8 GB. An operation took 207 µs, with the recovery's work.
+  So question 5 has only a lower bound.
+
+## What stands in the way
+
+| Goal | Before | First run | Second run | In the way |
+|---|---|---|---|---|
+| A zone: full rate in 10 s, and no other worker leaves | 53 s; seven left | 26 s, then a collapse; none left | 59 s; four left | The work for each pair of a view and an owner: 120,000 to 195,000 extensions a second for 15 s. Equal shares of paths overload the slowest machines. |
+| A cold start: 14 s, no failure | 40 s; 95 failed | 24 s; none | Over 70 s; 6,000 | 15,800 core-seconds, or 18.6 s of these machines. Starved workers that rejoin. |
+| A tenth: 95% | 46% | 77% | Not run | [Three seconds of listings](overloaded-view-servers.md) that wait for reopenings and the homes' rebuild, then misses behind the restorations |
+| A stalled machine: 3 s; 80% | It stays; 35% | **2.5 s; 99%** | Not run | Met |
+| No ring change without a confirmed cause | 21 in five minutes | **None** | No steady phase | Met |
+| The median generator's p99: twice the network's | 790 ms; 64 ms | **27 ms; 41 ms** | No steady phase | Met. A generator times the network to ten machines with its own probes, whose p99 is that of all generators. |
+| 64 µs for an operation | 113 µs, without TLS | 113 µs, with TLS | No steady phase | [A flat profile](tls-on-the-poller.md): 33 µs in the kernel and the wake-up, 21 for LISTs. The first run had [7 µs of savings](shared-store-connections.md) that caused a bug and are gone. |
+
+The common cause is that 30,000 callers need a mean latency under 25 ms, and each soon draws a path of the slowest worker. So the ring runs at the pace of its worst machine until that leaves, and leaving costs more of the same work.
+Two designs would address that, and neither was tried: shares of the ring that follow a worker's speed, and no replicas for views that only stats use.

@@ -1,5 +1,7 @@
 # Bytes and faults on many machines
 
+[A later entry](full-size-after-recovery-changes.md) has the runs after release 0.2.0.
+
 ## The questions
 
 One machine has no network links, and a killed worker's cores go to the survivors. So these need many machines.
@@ -164,7 +166,7 @@ ringcache bench peak --clients 30000 --callers-per-connection 30000 --shard-coun
 - The hosts took 11% of the workers' machines' CPU time in the steady phase, and 33% of the worst one's. In the first run that was 3%.
 
 No answer of 613 million was wrong. `verify` ran from 10 s before the first fault until 45 s after the zone's loss, in two runs. It checked 62,730 requests, with no violation, and one delete of unknown outcome.
-Its slowest read took 19 s. [The plot](../docs/scaling.svg) has every second.
+Its slowest read took 19 s. `docs/scaling.svg` of f47cf784 has every second.
 
 | | Cold start, 85 s | Steady, 300 s | Rolling restart, 25 s | A slow machine, 20 s | A tenth killed, 30 s | Its rejoin, 15 s | A zone silent, 60 s |
 |---|---|---|---|---|---|---|---|
