@@ -134,7 +134,7 @@ None of 117 million answers was wrong. `verify` ran throughout, and checked 32,3
 | A tenth: 95% | 46% | 77% | Not run | [Three seconds of listings](overloaded-view-servers.md) that wait for reopenings and the homes' rebuild, then misses behind the restorations |
 | A stalled machine: 3 s; 80% | It stays; 35% | **2.5 s; 99%** | Not run | Met |
 | No ring change without a confirmed cause | 21 in five minutes | **None** | No steady phase | Met |
-| The median generator's p99: twice the network's | 790 ms; 64 ms | **27 ms; 41 ms** | No steady phase | Met. A generator times the network to ten machines with its own probes, whose p99 is that of all generators. |
+| The median generator's p99: twice the network's | 790 ms; 64 ms | **27 ms; 41 ms** | No steady phase | Met. The network's figure is the p99 of all generators' probes. |
 | 64 µs for an operation | 113 µs, without TLS | 113 µs, with TLS | No steady phase | [A flat profile](tls-on-the-poller.md): 33 µs in the kernel and the wake-up, 21 for LISTs. The first run had [7 µs of savings](shared-store-connections.md) that caused a bug and are gone. |
 
 The common cause is that 30,000 callers need a mean latency under 25 ms, and each soon draws a path of the slowest worker. So the ring runs at the pace of its worst machine until that leaves, and leaving costs more of the same work.
