@@ -21,6 +21,11 @@ The checks of the fixes were each made by a model that had not written them.
 - [Check of the safe layouts, failed renames and the mount's own overwrites](check-of-safe-layouts-and-own-overwrites.md)
 - [Check of the read guard's new reads, failed commits, ACLs and the mount's exemptions](check-of-read-guard-and-mount-exemptions.md)
 - [A second process lets an open read mix two versions](second-process-ends-check-of-open-read.md)
+- [Check of the mount's claims, killed writers and file renames](check-of-mount-claims-and-killed-writers.md)
+- [Check of the rules on stalls, ring deltas, idle connections and repeated writes](check-of-stalls-and-idle-clients.md)
+- [Check of level refreshes, offered views, reopenings, TLS on the poller and the transport of LISTs](check-of-views-and-transports.md)
+- [Check of extents, the arena's holes, Python's small requests and the mount's walks](check-of-query-and-walk-speed.md)
+- [Check of the SQLite claim's new rules, and of a killed writer's background closes](check-of-sqlite-claims-and-background-closes.md)
 
 The bugs, in the order of their entries:
 
@@ -193,6 +198,33 @@ The bugs, in the order of their entries:
 - [A late close makes an old checkpoint the newest](late-close-makes-old-checkpoint-newest.md)
 - [A reader on another mount makes SQLite lose a commit](mount-reader-splits-wal-index.md)
 - [The test of a pin under a quota timed out once (open)](quota-test-timed-out-once.md)
+- [A slow disk stops all fetches of a worker that serves column queries](page-writes-hold-fetch-memory.md)
+- [Two mounts both created one file with O_EXCL, and git lost an update](mount-exclusive-create-has-two-creators.md)
+- [A fill with small files takes twice the CPU time](split-huge-page-loses-its-rest.md)
+- [Lost views with listings were not reopened](lost-listed-views-are-not-reopened.md)
+- [A killed writer's exit waited for the upload of each new file](killed-writer-waits-for-each-upload.md)
+- [SQLite in WAL mode lost commits around its claim](wal-claim-has-gaps.md)
+- [Idle clients multiply a stall](idle-clients-multiply-a-stall.md)
+- [A short overflow fails writes and S3 reads](short-overflow-fails-writes.md)
+- [Behind a firewall that forgets idle flows, writes fail](dropped-idle-streams-fail-writes.md)
+- [One pause kept a worker on a contended machine out of the ring](one-pause-keeps-contended-worker-out.md)
+- [Two mounts that selected WAL mode at once lost synced commits](two-mounts-select-wal-mode.md)
+- [HEADs and LISTs fail while the store drops new connections, although open ones work](dialing-heads-ignore-idle-connections.md)
+- [The test of a tree walk sometimes counts 21 HEADs for 20 directories](tree-walk-test-counts-a-revocation.md)
+- [A refused part fails at once, or leaks a slot](refused-part-leaks-a-slot.md)
+- [Concurrent globs exhaust the descriptors of a Python process](concurrent-globs-exhaust-descriptors.md)
+- [Extents evict the columns that queries read, in a table larger than the cache](extents-evict-queried-columns.md)
+- [The paths of a batch shared a new client's one hedge](batch-shares-one-hedge.md)
+- [One slow shard slowed a cold start of 300 workers, and then stopped 111 of them](one-shard-slows-the-whole-bucket.md)
+- [Clients that start together discard most of their handshakes](starting-clients-discard-handshakes.md)
+- [An unused cluster still sent reports after 8 staleness bounds](lasting-sharers-outlast-the-idle-bound.md)
+- [A SQLite reader on another mount rolls back a commit](mount-reader-rolls-back-live-journal.md)
+- [A shutdown waits for a killed writer's uploads](shutdown-waits-for-killed-writers-uploads.md)
+- [A SQLite backup is stored after its first page](sqlite-backup-is-stored-after-first-page.md)
+- [SQLite loses commits in four cases that the claim does not cover](sqlite-claim-misses-four-cases.md)
+- [The SQLite claim outlasts a transaction and a name](sqlite-claim-outlasts-transaction-and-name.md)
+- [The test of zone-local reads fails when a worker counts as slow](zone-test-counts-a-hedge.md)
+- [One saturated view server stops the whole ring, for good](one-saturated-view-server-stops-the-ring.md)
 
 ## Checks of release 0.2.0
 
