@@ -1,7 +1,7 @@
 # Check of paced misses, offered views, slow departures and the bucket's rate
 
-A tester who wrote none of them ran real processes on seven cores of a shared machine, once for each row. There is one find, which is older than these changes:
-[two slow workers stay in a small ring](two-slow-workers-stay-in-a-small-ring.md).
+A tester who wrote none of them ran real processes on seven cores of a shared machine, once for each row. One find is older than these changes:
+[two slow workers stay in a small ring](two-slow-workers-stay-in-a-small-ring.md). Another, in the last section, may be new.
 
 ## Recorded histories
 Clients wrote directly and through the cache, beside 500 to 6,000 unrecorded callers in a closed loop. No answer was wrong or older than the bound.
@@ -20,12 +20,13 @@ Moved views include those that went to a joiner. After both starvations and the 
 
 ## Also held
 - A slow worker that was out of the ring started a new one 5.5 s after the others were killed. Requests waited up to 16.4 s, and no stat failed.
+- In a busy ring of four, a worker that lost 15% of its packets had the verdict `load` for 40 s, and then left.
 - A contended worker rejoined 4 s after a pause had removed it.
 - With a third more strict stats than a bucket's limit of 300 a second, over 2,000 prefixes, none failed. The store throttled 770 requests, and 542 at `d893da3a`.
 
 ## Offers relieve a narrow link only slowly
 With 3.2 million files on four workers, one of them limited to 30 Mbit/s, the rate fell to 6%, and was 65% after 110 s. That worker had then shed two thirds of its view bytes, and stats failed with `SlowDown` throughout.
-At `d893da3a` the rate stayed at 4 to 14% for the 45 s that were observed. Offering expired views too changed little. While other workers kept failing, at a bound of 12 s, the narrow worker shed nothing in sum, and the rate stayed near 5%.
+At `d893da3a` the rate stayed at 4 to 18% once it had fallen. Offering expired views too changed little. While other workers kept failing, at a bound of 12 s, the narrow worker shed nothing in sum, and the rate stayed near 5%.
 
 ## Changed tests
 | Test | Verdict |
@@ -35,6 +36,10 @@ At `d893da3a` the rate stayed at 4 to 14% for the 45 s that were observed. Offer
 | The deleted tests of the second connection pool | Their code is deleted |
 | `TestScriptSlowWorkerStartsARingWhenAllOthersHaveFailed` | Its 16 s are under the 18 s that `TestNewWorkersReplaceDeadRing` allows for the same join. 18 s would be justified |
 
-**Not confirmed:** with two starved workers and cut links, one of them rejoined four times in 25 s while it was still starved. A witness that has not reported counts as 100% late, which can hide a joiner's stall.
+## A starved worker rejoins while it is still starved
+One of five workers shared a core with 24 busy loops, and was paused once. It rejoined four times in 54 s, twice within 5.3 s of its removal, and was out again after 0.03 to 2.4 s.
+With the membership rules from before `9468d713` it rejoined twice, after 17 and 20 s. That is one run of each, and no stat failed. In the run with two starved workers, one rejoined four times in 21 s.
 
-**Not tried:** zones, over five workers, the end of the verdict `load` (no run reached it), and the predicted misses of a large cold start.
+The likely cause, by reading: `checkRecovery` holds a suspected joiner only for the verdict `stall`. Both quick rejoins were followed at once by a departure with the verdict `timers`. There is no test for it.
+
+**Not tried:** zones, over five workers, the 20 s limit of the verdict `load`, and the predicted misses of a large cold start.
