@@ -5,7 +5,7 @@ All runs had four cores of a busy machine. Nothing here ran on 300 workers.
 
 | Cost | Change | Before | After |
 |---|---|---|---|
-| Package net sent TCP keep-alives after 15 s, from both sides | The first is due after 150 s. A client closes an idle connection after 120 s. | 15.7 packets a minute for each of 600 connections | 0 (one pair of runs, from the sockets' counters) |
+| Package net sent TCP keep-alives after 15 s, from both sides | The first is due after 150 s. A client closes an idle connection after 120 s. | 15.7 packets a minute for each of 600 connections | 0 (one pair of runs, from the sockets' counters). [Undone for the client's side](bugs/dropped-idle-connections-stall-reads.md), so about 8 now. |
 | Every TLS handshake had a signature | Clients resume their sessions. The ticket key is derived from the worker's private key. | A signature for each connection | One for each seed that is asked at the start, and for each other private key |
 | Pages and blocks had their own connection, so a client that lists held two for each worker | A bulk call takes the small class's connection until two calls overlap. | 2 connections | 1 (a test's count) |
 | Two overlapping calls added a ping, whose pong is a write of its own if the calls are held | Only a connection with 16 recent calls is paced. | 1,700 pongs for 6,000 stats, and up to 13,000 a second in a stall | None under that rate (a test's count) |

@@ -1,4 +1,4 @@
-# Behind a firewall that forgets idle flows, a large read takes 40 s (open)
+# Behind a firewall that forgets idle flows, a large read takes 40 s
 
 **Found by** the tester of the clients' fixes. It is new with the [cheaper idle connections](../idle-connections.md), and the [fix for writes](dropped-idle-streams-fail-writes.md) left it.
 
@@ -16,4 +16,7 @@
 **Cause.** A client has up to eight connections to a worker besides those of streams, and they send no keep-alives.
 From the code, and not traced: each outlasts its timeout by `keptSilenceTicks`, and takes the repeated calls meanwhile. So each costs 10 s, and one read meets several in turn.
 
-**Test.** `TestKnownIssueIdleBulkConnectionSendsNoKeepAlives`.
+**Fix.** A client sends keep-alives after 15 s on every connection again, and a worker still sends none.
+That costs about 8 packets a minute for each idle connection (calculated), half of what d893da3a sent, for at most 2 minutes.
+
+**Tests.** `TestIdleBulkConnectionSendsKeepAlives` and `TestOnlyTheClientSendsKeepAlives`.

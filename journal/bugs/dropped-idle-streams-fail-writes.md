@@ -12,6 +12,7 @@ With a flow timeout of an hour, with 0.2.0 and before the change, no request too
 **Fix.** The first timeout closes all idle streams to that worker. A worker that was merely busy gets new handshakes for them, two at a time.
 With that alone, the first PUT still took 4.7 s, because it tried each of the three workers. On a ring of over 20 it could still have failed.
 So a client also sends keep-alives after 15 s on the connections of streams, which only recent writers have. The others send none, for [their cost](../idle-connections.md),
-so the first read from each worker still waits for one timeout. The manual states that. In one rerun, PUTs took at most 0.3 s, and two GETs 1.5 s.
+so the first read from each worker still waits for one timeout. In one rerun, PUTs took at most 0.3 s, and two GETs 1.5 s.
+[Large reads took far longer](dropped-idle-connections-stall-reads.md), so a client now sends keep-alives on all connections.
 
 **Tests.** `TestOneTimeoutClosesAllIdleStreams` and `TestIdleStreamSendsKeepAlives`.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"time"
 
 	"github.com/loxbridge/ringcache/internal/object"
 )
@@ -16,10 +15,6 @@ const (
 	// maxStreamDials limits the handshakes in progress. Further streams wait for one of those to end, or for an idle connection.
 	maxStreamDials = 2
 )
-
-// streamKeepAlive keeps a firewall from forgetting an idle stream. A write tries one worker after another, and would wait for a
-// timeout at each.
-var streamKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second}
 
 // streamPool has the connections of streams, one for each. Client.mutex guards it.
 type streamPool struct {
@@ -100,10 +95,7 @@ func (c *Client) grantStreamsLocked() {
 }
 
 // finishStreamDial passes a failure on to the waiters, which would otherwise each wait for a timeout of their own.
-func (c *Client) finishStreamDial(stream net.Conn, err error) {
-	if err == nil {
-		_ = getSocket(stream).SetKeepAliveConfig(streamKeepAlive) // fails only if the socket is closed, as the first write does
-	}
+func (c *Client) finishStreamDial(_ net.Conn, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.dialCount--

@@ -24,9 +24,12 @@ const (
 	idleTimeout      = 2 * time.Minute
 )
 
-// keepAlive finds a connection whose other side has vanished. Package net would probe after 15 s, from both sides, which takes 4,000
+// clientKeepAlive keeps a firewall from forgetting an idle connection, which would then delay its calls for 10 s.
+var clientKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second}
+
+// serverKeepAlive finds a connection whose client has vanished. Probes after 15 s from this side too would double the 2,000
 // packets a second at a worker with 15,000 idle clients. A client closes its connection before this first probe.
-var keepAlive = net.KeepAliveConfig{Enable: true, Idle: idleTimeout + 30*time.Second}
+var serverKeepAlive = net.KeepAliveConfig{Enable: true, Idle: idleTimeout + 30*time.Second}
 
 func (c *connection) getSilenceLimit() uint32 {
 	switch {

@@ -139,7 +139,7 @@ func runHandshake(ctx context.Context, address string, config DialConfig, handsh
 		return nil, object.ErrInvalidArgument.Withf("access key ID has %d bytes, the limit is %d",
 			len(config.KeyID), math.MaxUint8)
 	}
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAliveConfig: keepAlive}
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAliveConfig: clientKeepAlive}
 	connection, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestIdleConnectionClosesBeforeItsFirstKeepAlive(t *testing.T) {
+func TestOnlyTheClientSendsKeepAlives(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -33,8 +33,10 @@ func TestIdleConnectionClosesBeforeItsFirstKeepAlive(t *testing.T) {
 			isEnabled, _ = unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_KEEPALIVE)
 			idleSeconds, _ = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_KEEPIDLE)
 		})
-		if isEnabled != 1 || time.Duration(idleSeconds)*time.Second <= idleTimeout {
-			t.Errorf("the %s has SO_KEEPALIVE %d and TCP_KEEPIDLE %d s, expected 1 and over %v", name, isEnabled, idleSeconds, idleTimeout)
+		isExpected := map[string]bool{"client": idleSeconds == 15, "server": time.Duration(idleSeconds)*time.Second > idleTimeout}
+		if isEnabled != 1 || !isExpected[name] {
+			t.Errorf("the %s has SO_KEEPALIVE %d and TCP_KEEPIDLE %d s, expected 1, and 15 s for a client or over %v for a server",
+				name, isEnabled, idleSeconds, idleTimeout)
 		}
 	}
 }

@@ -6,12 +6,10 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/loxbridge/ringcache/internal/testkit/knownissue"
 )
 
 // If a firewall has forgotten them, the connections of the bulk class delay one large read in turn.
-func TestKnownIssueIdleBulkConnectionSendsNoKeepAlives(t *testing.T) {
+func TestIdleBulkConnectionSendsKeepAlives(t *testing.T) {
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -40,5 +38,7 @@ func TestKnownIssueIdleBulkConnectionSendsNoKeepAlives(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	knownissue.Check(t, idleSeconds == 15, "an idle connection of the bulk class sends keep-alives after 15 s")
+	if idleSeconds != 15 {
+		t.Errorf("TCP_KEEPIDLE is %d, expected 15", idleSeconds)
+	}
 }

@@ -50,7 +50,7 @@ func (s *Server) waitForUnidentifiedSlot() {
 }
 
 func (s *Server) startConnection(socket *rawsocket.Conn) {
-	_ = socket.SetKeepAliveConfig(keepAlive) // fails only if the socket is closed, as the first read does
+	_ = socket.SetKeepAliveConfig(serverKeepAlive) // fails only if the socket is closed, as the first read does
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.ctx.Err() != nil {
