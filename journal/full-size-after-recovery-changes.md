@@ -139,3 +139,14 @@ None of 117 million answers was wrong. `verify` ran throughout, and checked 32,3
 
 The common cause is that 30,000 callers need a mean latency under 25 ms, and each soon draws a path of the slowest worker. So the ring runs at the pace of its worst machine until that leaves, and leaving costs more of the same work.
 Two designs would address that, and neither was tried: shares of the ring that follow a worker's speed, and no replicas for views that only stats use.
+
+## The default mix
+
+All these changes left it as it was. `ringcache bench --duration 45s` ran on `ringcache up --memory-limit 2GiB --disk-limit 0`, natively and over S3 at once, on an idle machine of 32 cores. The commits alternated.
+No run had an error or a wrong answer. The host disturbed the third pair.
+
+| | d893da3a, native | ff33ff20, native | d893da3a, S3 | ff33ff20, S3 |
+|---|---|---|---|---|
+| Store requests per 1,000 operations | 5.14, 5.10, 5.12 | 5.11, 5.12, 5.16 | 6.53, 6.25, 6.22 | 6.21, 6.13, 6.15 |
+| p99 of cached reads, ms | 0.89, 0.98, 12.3 | 0.93, 0.88, 5.6 | 1.37, 1.32, 12.8 | 1.31, 1.36, 6.2 |
+| Worker µs per operation | 90, 98, 134 | 94, 93, 128 | 267, 289, 415 | 275, 286, 375 |

@@ -99,10 +99,11 @@ func testMissedDirectWrite(f fixture) {
 	for directory, script := range map[string]string{
 		"listed-meanwhile": "ls; cp a $out; ls; cp b $out", "moved": "mv * $out", "reused": "cp * $out", "compared": "ls",
 	} {
-		f.copyWithoutDirectWrite(directory, script)
+		output := f.copyWithoutDirectWrite(directory, script)
 		for range 2 {
 			if exec.Command("rm", "-r", f.getPath(directory)).Run() == nil {
-				f.Fatalf("rm -r %s succeeded, expected EBUSY", directory)
+				copies, _ := filepath.Glob(filepath.Join(output, "*"))
+				f.Fatalf("rm -r %s succeeded, expected EBUSY; the script has copied %v", directory, copies)
 			}
 		}
 		f.checkError(syscall.Unlink(f.getPath(directory+"/missed")), syscall.EBUSY)
