@@ -26,6 +26,8 @@ The checks of the fixes were each made by a model that had not written them.
 - [Check of level refreshes, offered views, reopenings, TLS on the poller and the transport of LISTs](check-of-views-and-transports.md)
 - [Check of extents, the arena's holes, Python's small requests and the mount's walks](check-of-query-and-walk-speed.md)
 - [Check of the SQLite claim's new rules, and of a killed writer's background closes](check-of-sqlite-claims-and-background-closes.md)
+- [Check of kept seed connections, repeated parts, batch hedges and keep-alives](check-of-seeds-parts-and-keep-alives.md)
+- [Check of paced misses, offered views, slow departures and the bucket's rate](check-of-pacing-and-offered-views.md)
 
 The bugs, in the order of their entries:
 
@@ -225,6 +227,10 @@ The bugs, in the order of their entries:
 - [The SQLite claim outlasts a transaction and a name](sqlite-claim-outlasts-transaction-and-name.md)
 - [The test of zone-local reads fails when a worker counts as slow](zone-test-counts-a-hedge.md)
 - [One saturated view server stops the whole ring, for good](one-saturated-view-server-stops-the-ring.md)
+- [Starved workers keep rejoining a large ring (open)](starved-workers-keep-rejoining.md)
+- [Behind a firewall that forgets idle flows, a large read takes 40 s](dropped-idle-connections-stall-reads.md)
+- [Two slow workers stay in a ring of up to five](two-slow-workers-stay-in-a-small-ring.md)
+- [The test of a missed direct write failed once (not traced)](missed-write-test-failed-once.md)
 
 ## Checks of release 0.2.0
 
